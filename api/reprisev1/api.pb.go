@@ -1014,7 +1014,7 @@ type Transaction struct {
 	Status TransactionStatus      `protobuf:"varint,2,opt,name=status,proto3,enum=reprise.v1.TransactionStatus" json:"status,omitempty"`
 	// The home group.
 	Group uint32 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
-	// In an open transaction: that of its last committed stage, if there is one.
+	// In an open or aborted transaction: that of its last committed stage, if there is one.
 	Result    *Payload `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	ErrorCode string   `protobuf:"bytes,5,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	// Only the scope inspect gets the part that quotes a panic, a worker's output or a replay mismatch.
@@ -1047,7 +1047,7 @@ type Transaction struct {
 	Interventions []*Intervention   `protobuf:"bytes,19,rep,name=interventions,proto3" json:"interventions,omitempty"`
 	// A stage that commits with Continue has an outcome of its own, under a derived ID. This is then the ID of its transaction.
 	StageOf *string `protobuf:"bytes,20,opt,name=stage_of,json=stageOf,proto3,oneof" json:"stage_of,omitempty"`
-	// The number of that stage, counted from 1, or that of the present stage of an open transaction that has continued.
+	// The number of that stage, counted from 1, or that of the present or aborted stage of a transaction that has continued.
 	Stage         *uint32 `protobuf:"varint,21,opt,name=stage,proto3,oneof" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

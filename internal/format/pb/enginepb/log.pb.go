@@ -104,11 +104,14 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_STARTED GroupMessageKind = 91
 	// To the owner of a wait: the transaction's deadline has moved.
 	GroupMessageKind_GROUP_MESSAGE_KIND_UPDATE_WAIT GroupMessageKind = 92
-	// To the home group: the owner has dropped a wait at the transaction's deadline.
+	// To the home group: the owner has dropped a wait at the transaction's deadline, or has deferred the outcome of its predecessor.
 	GroupMessageKind_GROUP_MESSAGE_KIND_RETURN_REQUEST GroupMessageKind = 93
 	// Between a group with an expiring message and the home group of one of its key parts.
 	GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_RECIPIENT  GroupMessageKind = 17
 	GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_RECIPIENT GroupMessageKind = 18
+	// Between the home group of a transaction in stages and the owner of topic keys, which reports the obsolete cursors.
+	GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_CURSORS  GroupMessageKind = 94
+	GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_CURSORS GroupMessageKind = 95
 	// Like RELEASE, but the transaction is not granted the same message again until a RELEASE follows.
 	GroupMessageKind_GROUP_MESSAGE_KIND_REJECT GroupMessageKind = 19
 	// A pending cancellation asks the owner of a key whether a wait is blocked. The operation of a CHECK has its ID and
@@ -153,6 +156,8 @@ var (
 		93:  "GROUP_MESSAGE_KIND_RETURN_REQUEST",
 		17:  "GROUP_MESSAGE_KIND_QUERY_RECIPIENT",
 		18:  "GROUP_MESSAGE_KIND_REPORT_RECIPIENT",
+		94:  "GROUP_MESSAGE_KIND_QUERY_CURSORS",
+		95:  "GROUP_MESSAGE_KIND_REPORT_CURSORS",
 		19:  "GROUP_MESSAGE_KIND_REJECT",
 		80:  "GROUP_MESSAGE_KIND_CHECK",
 		81:  "GROUP_MESSAGE_KIND_CHECKED",
@@ -185,6 +190,8 @@ var (
 		"GROUP_MESSAGE_KIND_RETURN_REQUEST":   93,
 		"GROUP_MESSAGE_KIND_QUERY_RECIPIENT":  17,
 		"GROUP_MESSAGE_KIND_REPORT_RECIPIENT": 18,
+		"GROUP_MESSAGE_KIND_QUERY_CURSORS":    94,
+		"GROUP_MESSAGE_KIND_REPORT_CURSORS":   95,
 		"GROUP_MESSAGE_KIND_REJECT":           19,
 		"GROUP_MESSAGE_KIND_CHECK":            80,
 		"GROUP_MESSAGE_KIND_CHECKED":          81,
@@ -1464,7 +1471,7 @@ type GroupMessage struct {
 	// one that a step may cancel. CHECK has the cases of a wait on topics.
 	Operation *programpb.Operation `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
 	// RELEASE, REJECT, EXPIRE, EXPIRED and CONFIRM_GRANT. ANSWER: 1 if the owner awaits CONFIRM_GRANT, plus 2 if it
-	// awaits CONFIRM_RECEIPT; 4 for a lock that is granted without a wait.
+	// awaits CONFIRM_RECEIPT; 4 for a lock that is granted without a wait. PREPARED: 1 for Ending.consumed_message_owners.
 	OperationId uint32 `protobuf:"varint,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// PREPARE. ABORT: the KEEP effects of the follow-up.
 	Effects []*programpb.Effect `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
@@ -1474,7 +1481,7 @@ type GroupMessage struct {
 	// STARTED and EXPIRE: the timeout on the owner's Root.monotonic_time, or zero.
 	MonotonicTime int64 `protobuf:"varint,20,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
 	// REQUEST and START: the timeout as a duration from the arrival, or zero. It is negative if a wait continues after it.
-	// STARTED repeats it.
+	// STARTED repeats it, and so does the RETURN_REQUEST of a wait that has not begun.
 	Timeout int64 `protobuf:"varint,21,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// UPDATE_WAIT, and the REQUEST of a SELECT or a LOCK.
 	TimeToDeadline int64 `protobuf:"varint,22,opt,name=time_to_deadline,json=timeToDeadline,proto3" json:"time_to_deadline,omitempty"`
@@ -1491,6 +1498,8 @@ type GroupMessage struct {
 	Topic *TopicMessage `protobuf:"bytes,9,opt,name=topic,proto3" json:"topic,omitempty"`
 	// QUERY_RECIPIENT and REPORT_RECIPIENT.
 	Recipient *RecipientQuery `protobuf:"bytes,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	// QUERY_CURSORS and REPORT_CURSORS.
+	Cursors *CursorQuery `protobuf:"bytes,23,opt,name=cursors,proto3" json:"cursors,omitempty"`
 	// STARTED: the start of the wait. COMMIT of a sender: the start of the TTLs.
 	StartTime int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// HANDOVER.
@@ -1630,6 +1639,13 @@ func (x *GroupMessage) GetTopic() *TopicMessage {
 func (x *GroupMessage) GetRecipient() *RecipientQuery {
 	if x != nil {
 		return x.Recipient
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetCursors() *CursorQuery {
+	if x != nil {
+		return x.Cursors
 	}
 	return nil
 }
@@ -1807,6 +1823,59 @@ func (x *RecipientQuery) GetMapChangeCount() uint64 {
 	return 0
 }
 
+// CursorQuery asks which elements of Transaction.topic_cursors skip no retained publication. The report has only those.
+type CursorQuery struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	TransactionId string                  `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Cursors       []*programpb.SelectCase `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CursorQuery) Reset() {
+	*x = CursorQuery{}
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CursorQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CursorQuery) ProtoMessage() {}
+
+func (x *CursorQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CursorQuery.ProtoReflect.Descriptor instead.
+func (*CursorQuery) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CursorQuery) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *CursorQuery) GetCursors() []*programpb.SelectCase {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
 type TopicMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Tells the successive subscriptions of one group to one key apart.
@@ -1831,7 +1900,7 @@ type TopicMessage struct {
 
 func (x *TopicMessage) Reset() {
 	*x = TopicMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1912,7 @@ func (x *TopicMessage) String() string {
 func (*TopicMessage) ProtoMessage() {}
 
 func (x *TopicMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1925,7 @@ func (x *TopicMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicMessage.ProtoReflect.Descriptor instead.
 func (*TopicMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TopicMessage) GetGeneration() uint64 {
@@ -1940,7 +2009,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2021,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2034,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Failure) GetCode() string {
@@ -1992,7 +2061,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2073,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2086,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchReply) GetTransaction() uint64 {
@@ -2047,7 +2116,7 @@ type FetchClaim struct {
 
 func (x *FetchClaim) Reset() {
 	*x = FetchClaim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2128,7 @@ func (x *FetchClaim) String() string {
 func (*FetchClaim) ProtoMessage() {}
 
 func (x *FetchClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2141,7 @@ func (x *FetchClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
 func (*FetchClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchClaim) GetTransaction() uint64 {
@@ -2117,7 +2186,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2198,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2211,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Step) GetTransaction() uint64 {
@@ -2210,7 +2279,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2291,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2304,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Decision) GetTransaction() uint64 {
@@ -2390,7 +2459,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\x99\x06\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xd3\x06\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
@@ -2406,7 +2475,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x05check\x18P \x01(\v2\x1c.reprise.engine.v1.WaitCheckR\x05check\x124\n" +
 	"\afailure\x18\b \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x125\n" +
 	"\x05topic\x18\t \x01(\v2\x1f.reprise.engine.v1.TopicMessageR\x05topic\x12?\n" +
-	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\x12\x1d\n" +
+	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\x128\n" +
+	"\acursors\x18\x17 \x01(\v2\x1e.reprise.engine.v1.CursorQueryR\acursors\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\r \x01(\x03R\tstartTime\x12>\n" +
 	"\bhandover\x18d \x01(\v2\".reprise.engine.v1.HandoverMessageR\bhandover\"P\n" +
@@ -2425,7 +2495,10 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	" \x01(\fR\aaddress\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\v \x01(\x03R\tstartTime\x12(\n" +
-	"\x10map_change_count\x18\x0f \x01(\x04R\x0emapChangeCount\"\x81\x03\n" +
+	"\x10map_change_count\x18\x0f \x01(\x04R\x0emapChangeCount\"n\n" +
+	"\vCursorQuery\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x128\n" +
+	"\acursors\x18\x02 \x03(\v2\x1e.reprise.program.v1.SelectCaseR\acursors\"\x81\x03\n" +
 	"\fTopicMessage\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2476,7 +2549,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\x8a\b\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xd7\b\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2498,7 +2571,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1eGROUP_MESSAGE_KIND_UPDATE_WAIT\x10\\\x12%\n" +
 	"!GROUP_MESSAGE_KIND_RETURN_REQUEST\x10]\x12&\n" +
 	"\"GROUP_MESSAGE_KIND_QUERY_RECIPIENT\x10\x11\x12'\n" +
-	"#GROUP_MESSAGE_KIND_REPORT_RECIPIENT\x10\x12\x12\x1d\n" +
+	"#GROUP_MESSAGE_KIND_REPORT_RECIPIENT\x10\x12\x12$\n" +
+	" GROUP_MESSAGE_KIND_QUERY_CURSORS\x10^\x12%\n" +
+	"!GROUP_MESSAGE_KIND_REPORT_CURSORS\x10_\x12\x1d\n" +
 	"\x19GROUP_MESSAGE_KIND_REJECT\x10\x13\x12\x1c\n" +
 	"\x18GROUP_MESSAGE_KIND_CHECK\x10P\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_CHECKED\x10Q\x12 \n" +
@@ -2523,97 +2598,101 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
-	(DeploymentAction)(0),       // 0: reprise.engine.v1.DeploymentAction
-	(GroupMessageKind)(0),       // 1: reprise.engine.v1.GroupMessageKind
-	(*Entry)(nil),               // 2: reprise.engine.v1.Entry
-	(*BackupCut)(nil),           // 3: reprise.engine.v1.BackupCut
-	(*DeploymentChange)(nil),    // 4: reprise.engine.v1.DeploymentChange
-	(*Migration)(nil),           // 5: reprise.engine.v1.Migration
-	(*DeadlineChange)(nil),      // 6: reprise.engine.v1.DeadlineChange
-	(*Exclusion)(nil),           // 7: reprise.engine.v1.Exclusion
-	(*Acknowledgment)(nil),      // 8: reprise.engine.v1.Acknowledgment
-	(*Start)(nil),               // 9: reprise.engine.v1.Start
-	(*Message)(nil),             // 10: reprise.engine.v1.Message
-	(*MessageContent)(nil),      // 11: reprise.engine.v1.MessageContent
-	(*Chunk)(nil),               // 12: reprise.engine.v1.Chunk
-	(*ChunkContent)(nil),        // 13: reprise.engine.v1.ChunkContent
-	(*GroupMessage)(nil),        // 14: reprise.engine.v1.GroupMessage
-	(*DeadlockVictim)(nil),      // 15: reprise.engine.v1.DeadlockVictim
-	(*RecipientQuery)(nil),      // 16: reprise.engine.v1.RecipientQuery
-	(*TopicMessage)(nil),        // 17: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),             // 18: reprise.engine.v1.Failure
-	(*FetchReply)(nil),          // 19: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),          // 20: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                // 21: reprise.engine.v1.Step
-	(*Decision)(nil),            // 22: reprise.engine.v1.Decision
-	(*QuarantineRelease)(nil),   // 23: reprise.engine.v1.QuarantineRelease
-	(*PhaseChange)(nil),         // 24: reprise.engine.v1.PhaseChange
-	(*FetchResolution)(nil),     // 25: reprise.engine.v1.FetchResolution
-	(*RestoreUpdate)(nil),       // 26: reprise.engine.v1.RestoreUpdate
-	(*ShardMap)(nil),            // 27: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),       // 28: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),          // 29: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),         // 30: reprise.engine.v1.FetchUpdate
-	(*PlacementChange)(nil),     // 31: reprise.engine.v1.PlacementChange
-	(*HandoverUpdate)(nil),      // 32: reprise.engine.v1.HandoverUpdate
-	(*programpb.Manifest)(nil),  // 33: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 34: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 35: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 36: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 37: reprise.program.v1.Choice
-	(*WaitCheck)(nil),           // 38: reprise.engine.v1.WaitCheck
-	(*HandoverMessage)(nil),     // 39: reprise.engine.v1.HandoverMessage
+	(DeploymentAction)(0),        // 0: reprise.engine.v1.DeploymentAction
+	(GroupMessageKind)(0),        // 1: reprise.engine.v1.GroupMessageKind
+	(*Entry)(nil),                // 2: reprise.engine.v1.Entry
+	(*BackupCut)(nil),            // 3: reprise.engine.v1.BackupCut
+	(*DeploymentChange)(nil),     // 4: reprise.engine.v1.DeploymentChange
+	(*Migration)(nil),            // 5: reprise.engine.v1.Migration
+	(*DeadlineChange)(nil),       // 6: reprise.engine.v1.DeadlineChange
+	(*Exclusion)(nil),            // 7: reprise.engine.v1.Exclusion
+	(*Acknowledgment)(nil),       // 8: reprise.engine.v1.Acknowledgment
+	(*Start)(nil),                // 9: reprise.engine.v1.Start
+	(*Message)(nil),              // 10: reprise.engine.v1.Message
+	(*MessageContent)(nil),       // 11: reprise.engine.v1.MessageContent
+	(*Chunk)(nil),                // 12: reprise.engine.v1.Chunk
+	(*ChunkContent)(nil),         // 13: reprise.engine.v1.ChunkContent
+	(*GroupMessage)(nil),         // 14: reprise.engine.v1.GroupMessage
+	(*DeadlockVictim)(nil),       // 15: reprise.engine.v1.DeadlockVictim
+	(*RecipientQuery)(nil),       // 16: reprise.engine.v1.RecipientQuery
+	(*CursorQuery)(nil),          // 17: reprise.engine.v1.CursorQuery
+	(*TopicMessage)(nil),         // 18: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),              // 19: reprise.engine.v1.Failure
+	(*FetchReply)(nil),           // 20: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),           // 21: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                 // 22: reprise.engine.v1.Step
+	(*Decision)(nil),             // 23: reprise.engine.v1.Decision
+	(*QuarantineRelease)(nil),    // 24: reprise.engine.v1.QuarantineRelease
+	(*PhaseChange)(nil),          // 25: reprise.engine.v1.PhaseChange
+	(*FetchResolution)(nil),      // 26: reprise.engine.v1.FetchResolution
+	(*RestoreUpdate)(nil),        // 27: reprise.engine.v1.RestoreUpdate
+	(*ShardMap)(nil),             // 28: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),        // 29: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),           // 30: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),          // 31: reprise.engine.v1.FetchUpdate
+	(*PlacementChange)(nil),      // 32: reprise.engine.v1.PlacementChange
+	(*HandoverUpdate)(nil),       // 33: reprise.engine.v1.HandoverUpdate
+	(*programpb.Manifest)(nil),   // 34: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil),  // 35: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil),  // 36: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),     // 37: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),     // 38: reprise.program.v1.Choice
+	(*WaitCheck)(nil),            // 39: reprise.engine.v1.WaitCheck
+	(*HandoverMessage)(nil),      // 40: reprise.engine.v1.HandoverMessage
+	(*programpb.SelectCase)(nil), // 41: reprise.program.v1.SelectCase
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	23, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
-	24, // 1: reprise.engine.v1.Entry.phase_change:type_name -> reprise.engine.v1.PhaseChange
+	24, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
+	25, // 1: reprise.engine.v1.Entry.phase_change:type_name -> reprise.engine.v1.PhaseChange
 	4,  // 2: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
 	7,  // 3: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
 	8,  // 4: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
 	9,  // 5: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
 	10, // 6: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
 	12, // 7: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	25, // 8: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
-	19, // 9: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	21, // 10: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	26, // 8: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
+	20, // 9: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	22, // 10: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
 	5,  // 11: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
 	6,  // 12: reprise.engine.v1.Entry.deadline_changes:type_name -> reprise.engine.v1.DeadlineChange
-	20, // 13: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	22, // 14: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	21, // 13: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	23, // 14: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
 	3,  // 15: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	26, // 16: reprise.engine.v1.Entry.restore_updates:type_name -> reprise.engine.v1.RestoreUpdate
-	27, // 17: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	28, // 18: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	29, // 19: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	30, // 20: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	27, // 16: reprise.engine.v1.Entry.restore_updates:type_name -> reprise.engine.v1.RestoreUpdate
+	28, // 17: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	29, // 18: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	30, // 19: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	31, // 20: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
 	15, // 21: reprise.engine.v1.Entry.deadlock_victims:type_name -> reprise.engine.v1.DeadlockVictim
-	31, // 22: reprise.engine.v1.Entry.placement_change:type_name -> reprise.engine.v1.PlacementChange
-	32, // 23: reprise.engine.v1.Entry.handover_updates:type_name -> reprise.engine.v1.HandoverUpdate
-	33, // 24: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	32, // 22: reprise.engine.v1.Entry.placement_change:type_name -> reprise.engine.v1.PlacementChange
+	33, // 23: reprise.engine.v1.Entry.handover_updates:type_name -> reprise.engine.v1.HandoverUpdate
+	34, // 24: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
 	0,  // 25: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	21, // 26: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	22, // 26: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
 	11, // 27: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	34, // 28: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	35, // 28: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
 	14, // 29: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
 	1,  // 30: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	35, // 31: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	36, // 32: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	37, // 33: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	38, // 34: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	18, // 35: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	17, // 36: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	36, // 31: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	37, // 32: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	38, // 33: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	39, // 34: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	19, // 35: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	18, // 36: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
 	16, // 37: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	39, // 38: reprise.engine.v1.GroupMessage.handover:type_name -> reprise.engine.v1.HandoverMessage
-	11, // 39: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	37, // 40: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	18, // 41: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	17, // 38: reprise.engine.v1.GroupMessage.cursors:type_name -> reprise.engine.v1.CursorQuery
+	40, // 39: reprise.engine.v1.GroupMessage.handover:type_name -> reprise.engine.v1.HandoverMessage
+	41, // 40: reprise.engine.v1.CursorQuery.cursors:type_name -> reprise.program.v1.SelectCase
+	11, // 41: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	38, // 42: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	19, // 43: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2630,14 +2709,14 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_start_proto_init()
 	file_reprise_engine_v1_quarantine_proto_init()
 	file_reprise_engine_v1_upgrade_proto_init()
-	file_reprise_engine_v1_log_proto_msgTypes[20].OneofWrappers = []any{}
+	file_reprise_engine_v1_log_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -769,7 +769,9 @@ type Transaction struct {
 	// Without a deadline: the period that replaces start_time and limits.DefaultDeadline in the retention of messages, or zeros.
 	RetentionStartTime int64 `protobuf:"varint,109,opt,name=retention_start_time,json=retentionStartTime,proto3" json:"retention_start_time,omitempty"`
 	RetentionEndTime   int64 `protobuf:"varint,110,opt,name=retention_end_time,json=retentionEndTime,proto3" json:"retention_end_time,omitempty"`
-	// In a follow-up: an encoded reprise.program.v1.Abort.
+	// In a follow-up: the start_time of the first of its ancestors, which selects the fallbacks of its children. Otherwise zero.
+	AncestorStartTime int64 `protobuf:"varint,111,opt,name=ancestor_start_time,json=ancestorStartTime,proto3" json:"ancestor_start_time,omitempty"`
+	// In every stage of a follow-up: an encoded reprise.program.v1.Abort.
 	ParentAbort []byte `protobuf:"bytes,105,opt,name=parent_abort,json=parentAbort,proto3" json:"parent_abort,omitempty"`
 	// An encoded reprise.history.v1.Annotations.
 	Annotations []byte `protobuf:"bytes,106,opt,name=annotations,proto3" json:"annotations,omitempty"`
@@ -783,11 +785,13 @@ type Transaction struct {
 	StoppedTimers []*StoppedTimer `protobuf:"bytes,21,rep,name=stopped_timers,json=stoppedTimers,proto3" json:"stopped_timers,omitempty"`
 	// The last rejected request ID of each operation that has one. See engine.GetOperationID.
 	RejectedOperations []uint32 `protobuf:"varint,22,rep,packed,name=rejected_operations,json=rejectedOperations,proto3" json:"rejected_operations,omitempty"`
-	// The address and the sequence of the last rejected publication of each topic key.
+	// The address and the sequence of the last publication of each topic key that the record does not show, because it was
+	// rejected or an earlier stage has seen it. In ascending order of address.
 	TopicCursors []*programpb.SelectCase `protobuf:"bytes,140,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
 	// For operators: the latest rejections that the record lacks, each with message_id and sender.
 	RecentRejections []*programpb.Choice `protobuf:"bytes,141,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
 	// 1 plus Root.sequence at each migration that may have given its children another fallback, in ascending order.
+	// A later stage and a follow-up begin with the number and the sequences of the first stage or the parent.
 	MigrationSequences []uint64 `protobuf:"varint,142,rep,packed,name=migration_sequences,json=migrationSequences,proto3" json:"migration_sequences,omitempty"`
 	// Its idempotency keys derive from Operation.fetch_id. The first step decides this, so that no later migration or
 	// upgrade changes the keys between a backup and its restore.
@@ -988,6 +992,13 @@ func (x *Transaction) GetRetentionStartTime() int64 {
 func (x *Transaction) GetRetentionEndTime() int64 {
 	if x != nil {
 		return x.RetentionEndTime
+	}
+	return 0
+}
+
+func (x *Transaction) GetAncestorStartTime() int64 {
+	if x != nil {
+		return x.AncestorStartTime
 	}
 	return 0
 }
@@ -1302,6 +1313,8 @@ type Ending struct {
 	HasReturned bool `protobuf:"varint,11,opt,name=has_returned,json=hasReturned,proto3" json:"has_returned,omitempty"`
 	// The completion has a CONTINUE effect.
 	HasContinuation bool `protobuf:"varint,12,opt,name=has_continuation,json=hasContinuation,proto3" json:"has_continuation,omitempty"`
+	// The other groups whose commit passes holds of consumed messages to the next stage.
+	ConsumedMessageOwners []uint32 `protobuf:"varint,13,rep,packed,name=consumed_message_owners,json=consumedMessageOwners,proto3" json:"consumed_message_owners,omitempty"`
 	// Orders the end of the program among the waiting reservations of the home group. Zero if none can wait for it.
 	Sequence uint64 `protobuf:"varint,20,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The other groups that own a key to which the transaction sends or publishes.
@@ -1427,6 +1440,13 @@ func (x *Ending) GetHasContinuation() bool {
 		return x.HasContinuation
 	}
 	return false
+}
+
+func (x *Ending) GetConsumedMessageOwners() []uint32 {
+	if x != nil {
+		return x.ConsumedMessageOwners
+	}
+	return nil
 }
 
 func (x *Ending) GetSequence() uint64 {
@@ -1695,7 +1715,7 @@ type Hold struct {
 	Message uint64 `protobuf:"varint,4,opt,name=message,proto3" json:"message,omitempty"`
 	// A message that is accepted, or a lock that becomes free, from this time on is too late.
 	TimeoutTime int64 `protobuf:"varint,5,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
-	// The transaction has rejected message, and no longer holds it.
+	// The transaction does not hold message, because it has rejected it or an earlier stage has consumed it.
 	IsRejected    bool `protobuf:"varint,6,opt,name=is_rejected,json=isRejected,proto3" json:"is_rejected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1887,7 +1907,7 @@ type StoredMessage struct {
 	Retention *MessageRetention `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
 	// The message outlasts expiry_time while a part of its key is the ID of an open transaction.
 	HasDefaultTtl bool `protobuf:"varint,9,opt,name=has_default_ttl,json=hasDefaultTtl,proto3" json:"has_default_ttl,omitempty"`
-	// The original number of consumers if it exceeds 1 and has_default_ttl is set.
+	// The original number of consumers if it exceeds 1 and has_default_ttl is set. Also above 1 once a stage has consumed the message.
 	ConsumerCount uint32 `protobuf:"varint,40,opt,name=consumer_count,json=consumerCount,proto3" json:"consumer_count,omitempty"`
 	// For a publication at its owner: its sequence minus its number.
 	SequenceOffset uint64 `protobuf:"varint,11,opt,name=sequence_offset,json=sequenceOffset,proto3" json:"sequence_offset,omitempty"`
@@ -2361,7 +2381,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
 	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\x12*\n" +
-	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xfd\x0e\n" +
+	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xad\x0f\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2389,7 +2409,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\vscan_number\x18l \x01(\x04R\n" +
 	"scanNumber\x120\n" +
 	"\x14retention_start_time\x18m \x01(\x03R\x12retentionStartTime\x12,\n" +
-	"\x12retention_end_time\x18n \x01(\x03R\x10retentionEndTime\x12!\n" +
+	"\x12retention_end_time\x18n \x01(\x03R\x10retentionEndTime\x12.\n" +
+	"\x13ancestor_start_time\x18o \x01(\x03R\x11ancestorStartTime\x12!\n" +
 	"\fparent_abort\x18i \x01(\fR\vparentAbort\x12 \n" +
 	"\vannotations\x18j \x01(\fR\vannotations\x12\"\n" +
 	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x121\n" +
@@ -2416,7 +2437,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\x93\x05\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xcb\x05\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2435,7 +2456,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"hold_cause\x18\n" +
 	" \x01(\v2\x1a.reprise.engine.v1.FailureR\tholdCause\x12!\n" +
 	"\fhas_returned\x18\v \x01(\bR\vhasReturned\x12)\n" +
-	"\x10has_continuation\x18\f \x01(\bR\x0fhasContinuation\x12\x1a\n" +
+	"\x10has_continuation\x18\f \x01(\bR\x0fhasContinuation\x126\n" +
+	"\x17consumed_message_owners\x18\r \x03(\rR\x15consumedMessageOwners\x12\x1a\n" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12%\n" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +

@@ -1500,6 +1500,7 @@ type Transaction struct {
 	FollowUpReservations [][]byte                `protobuf:"bytes,121,rep,name=follow_up_reservations,json=followUpReservations,proto3" json:"follow_up_reservations,omitempty"`
 	RetentionStartTime   int64                   `protobuf:"varint,122,opt,name=retention_start_time,json=retentionStartTime,proto3" json:"retention_start_time,omitempty"`
 	RetentionEndTime     int64                   `protobuf:"varint,123,opt,name=retention_end_time,json=retentionEndTime,proto3" json:"retention_end_time,omitempty"`
+	AncestorStartTime    int64                   `protobuf:"varint,124,opt,name=ancestor_start_time,json=ancestorStartTime,proto3" json:"ancestor_start_time,omitempty"`
 	TopicCursors         []*programpb.SelectCase `protobuf:"bytes,105,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
 	RecentRejections     []*programpb.Choice     `protobuf:"bytes,106,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
 	MigrationSequences   []uint64                `protobuf:"varint,142,rep,packed,name=migration_sequences,json=migrationSequences,proto3" json:"migration_sequences,omitempty"`
@@ -1812,6 +1813,13 @@ func (x *Transaction) GetRetentionStartTime() int64 {
 func (x *Transaction) GetRetentionEndTime() int64 {
 	if x != nil {
 		return x.RetentionEndTime
+	}
+	return 0
+}
+
+func (x *Transaction) GetAncestorStartTime() int64 {
+	if x != nil {
+		return x.AncestorStartTime
 	}
 	return 0
 }
@@ -3407,7 +3415,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x15origin_monotonic_time\x18f \x01(\x03R\x13originMonotonicTime\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x9f\x11\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xcf\x11\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3453,7 +3461,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\vannotations\x18x \x01(\fR\vannotations\x124\n" +
 	"\x16follow_up_reservations\x18y \x03(\fR\x14followUpReservations\x120\n" +
 	"\x14retention_start_time\x18z \x01(\x03R\x12retentionStartTime\x12,\n" +
-	"\x12retention_end_time\x18{ \x01(\x03R\x10retentionEndTime\x12C\n" +
+	"\x12retention_end_time\x18{ \x01(\x03R\x10retentionEndTime\x12.\n" +
+	"\x13ancestor_start_time\x18| \x01(\x03R\x11ancestorStartTime\x12C\n" +
 	"\rtopic_cursors\x18i \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12G\n" +
 	"\x11recent_rejections\x18j \x03(\v2\x1a.reprise.program.v1.ChoiceR\x10recentRejections\x120\n" +
 	"\x13migration_sequences\x18\x8e\x01 \x03(\x04R\x12migrationSequences\x12X\n" +

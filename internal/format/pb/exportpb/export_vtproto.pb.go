@@ -1422,6 +1422,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.AncestorStartTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AncestorStartTime))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RetentionEndTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionEndTime))
 		i--
@@ -3938,6 +3945,9 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.RetentionEndTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionEndTime))
+	}
+	if m.AncestorStartTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AncestorStartTime))
 	}
 	if len(m.MigrationSequences) > 0 {
 		l = 0
@@ -9379,6 +9389,25 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionEndTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestorStartTime", wireType)
+			}
+			m.AncestorStartTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AncestorStartTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17470,6 +17499,25 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionEndTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestorStartTime", wireType)
+			}
+			m.AncestorStartTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AncestorStartTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -144,7 +144,7 @@ type Outcome struct {
 	ReleasePending bool `protobuf:"varint,6,opt,name=release_pending,json=releasePending,proto3" json:"release_pending,omitempty"`
 	// deduplication.HashStart of the program and the input. Zero before format version 4.
 	StartDigest uint64 `protobuf:"fixed64,7,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
-	// An encoded reprise.program.v1.Abort with sent_requests and follow_up_id. Empty if the outcome has neither.
+	// An encoded reprise.program.v1.Abort with sent_requests, follow_up_id and, for an abort, committed_stage_count. It may be empty.
 	SideEffects []byte `protobuf:"bytes,8,opt,name=side_effects,json=sideEffects,proto3" json:"side_effects,omitempty"`
 	// An encoded Annotations.
 	Annotations []byte `protobuf:"bytes,9,opt,name=annotations,proto3" json:"annotations,omitempty"`

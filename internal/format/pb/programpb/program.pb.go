@@ -851,7 +851,7 @@ type StageStart struct {
 	Result []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// KEEP effects.
 	Reservations []*Effect `protobuf:"bytes,3,rep,name=reservations,proto3" json:"reservations,omitempty"`
-	// As in Effect.
+	// As in Effect. Only records of format version 5 have them; see reprise.engine.v1.Transaction.topic_cursors.
 	TopicCursors []*SelectCase `protobuf:"bytes,4,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
 	// From Effect.follow_up. It applies until the stage issues a START_ON_ABORT.
 	FollowUp      *Operation `protobuf:"bytes,5,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
@@ -1104,7 +1104,7 @@ func (x *SentRequest) GetHasReply() bool {
 	return false
 }
 
-// Abort describes an aborted transaction to its follow-up. The history stores sent_requests and follow_up_id.
+// Abort describes an aborted transaction to its follow-up. The history stores the fields from sent_requests on.
 type Abort struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
@@ -1207,7 +1207,7 @@ type Effect struct {
 	// MESSAGE on a channel: the number of consumers. Zero means one.
 	Consumers uint32 `protobuf:"varint,9,opt,name=consumers,proto3" json:"consumers,omitempty"`
 	Program   string `protobuf:"bytes,10,opt,name=program,proto3" json:"program,omitempty"`
-	// CONTINUE: the address and the sequence of the last publication that the transaction has seen on each topic key.
+	// CONTINUE: the address and the sequence of the last publication that the stage has seen on each topic key.
 	TopicCursors []*SelectCase `protobuf:"bytes,11,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
 	// KEEP: its index among those of its completion or operation.
 	ReservationIndex uint32 `protobuf:"varint,12,opt,name=reservation_index,json=reservationIndex,proto3" json:"reservation_index,omitempty"`
@@ -1657,6 +1657,8 @@ type Step struct {
 	HasFetchIds bool `protobuf:"varint,13,opt,name=has_fetch_ids,json=hasFetchIds,proto3" json:"has_fetch_ids,omitempty"`
 	// REPLAY only: the patches that need a Choice.skipped_patch.
 	SkippedPatches []string `protobuf:"bytes,31,rep,name=skipped_patches,json=skippedPatches,proto3" json:"skipped_patches,omitempty"`
+	// Set with a completion that has an error_code: whether the program has returned that error. Earlier SDKs omit it.
+	IsProgramError *bool `protobuf:"varint,8,opt,name=is_program_error,json=isProgramError,proto3,oneof" json:"is_program_error,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1773,6 +1775,13 @@ func (x *Step) GetSkippedPatches() []string {
 		return x.SkippedPatches
 	}
 	return nil
+}
+
+func (x *Step) GetIsProgramError() bool {
+	if x != nil && x.IsProgramError != nil {
+		return *x.IsProgramError
+	}
+	return false
 }
 
 // Reading describes what a program has decoded from a recorded value.
@@ -2472,7 +2481,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x12is_record_consumed\x18\x17 \x01(\bR\x10isRecordConsumed\"C\n" +
 	"\vLoggedFetch\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xa2\x04\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe6\x04\n" +
 	"\x04Step\x12=\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1d.reprise.program.v1.OperationR\n" +
@@ -2493,7 +2502,9 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\breadings\x18\f \x03(\v2\x1b.reprise.program.v1.ReadingR\breadings\x125\n" +
 	"\bgo_types\x18\x1e \x03(\v2\x1a.reprise.program.v1.GoTypeR\agoTypes\x12\"\n" +
 	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\x12'\n" +
-	"\x0fskipped_patches\x18\x1f \x03(\tR\x0eskippedPatches\"\xbc\x01\n" +
+	"\x0fskipped_patches\x18\x1f \x03(\tR\x0eskippedPatches\x12-\n" +
+	"\x10is_program_error\x18\b \x01(\bH\x00R\x0eisProgramError\x88\x01\x01B\x13\n" +
+	"\x11_is_program_error\"\xbc\x01\n" +
 	"\aReading\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x16\n" +
@@ -2661,6 +2672,7 @@ func file_reprise_program_v1_program_proto_init() {
 		return
 	}
 	file_reprise_program_v1_program_proto_msgTypes[0].OneofWrappers = []any{}
+	file_reprise_program_v1_program_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -40,7 +40,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations)+len(t.DeadlineExtensions) > 0 ||
 		len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
 	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil || t.ScanNumber != 0 ||
-		t.RetentionStartTime != 0 || t.RetentionEndTime != 0 || len(t.FollowUpReservations) > 0 ||
+		t.RetentionStartTime != 0 || t.RetentionEndTime != 0 || t.AncestorStartTime != 0 || len(t.FollowUpReservations) > 0 ||
 		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations) > 0
 	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.QuarantinedRequests)+len(t.MigrationSequences) > 0
 	flags := tables.EncodeFlag(transactionIsRunnable, t.Runnable) |
@@ -70,7 +70,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 			TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections, MigrationSequences: t.MigrationSequences,
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations,
 			FollowUpReservations: t.FollowUpReservations, ScanNumber: t.ScanNumber,
-			RetentionStartTime: t.RetentionStartTime, RetentionEndTime: t.RetentionEndTime,
+			RetentionStartTime: t.RetentionStartTime, RetentionEndTime: t.RetentionEndTime, AncestorStartTime: t.AncestorStartTime,
 			CancelledFetches: t.CancelledFetches, Annotations: t.Annotations,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
 			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, SentRequests: t.SentRequests,
@@ -112,7 +112,7 @@ func (t *Transaction) DecodeCell(content []byte) {
 		t.TopicCursors, t.RecentRejections, t.Annotations = extension.TopicCursors, extension.RecentRejections, extension.Annotations
 		t.QuarantinedRequests, t.MigrationSequences = extension.QuarantinedRequests, extension.MigrationSequences
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
-		t.RetentionStartTime, t.RetentionEndTime = extension.RetentionStartTime, extension.RetentionEndTime
+		t.RetentionStartTime, t.RetentionEndTime, t.AncestorStartTime = extension.RetentionStartTime, extension.RetentionEndTime, extension.AncestorStartTime
 		t.DeadlineExtensions, t.ScanNumber, t.FollowUpReservations = extension.DeadlineExtensions, extension.ScanNumber, extension.FollowUpReservations
 		t.CancelledFetches, t.UnconfirmedReceipts = extension.CancelledFetches, extension.UnconfirmedReceipts
 	}

@@ -43,6 +43,7 @@ func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint3
 	t.CancellationCount, t.CancellationHash = row.CancellationCount, row.CancellationHash
 	t.CancellationDisabled, t.TopicCursors, t.RecentRejections = row.CancellationDisabled, row.TopicCursors, row.RecentRejections
 	t.MigrationSequences, t.RetentionStartTime, t.RetentionEndTime = row.MigrationSequences, row.RetentionStartTime, row.RetentionEndTime
+	t.AncestorStartTime = row.AncestorStartTime
 	s.catalog.CountTransaction(&t.Transaction, 1)
 	if row.IsHeldAfterPanic || row.MayHaveReadDamagedKey {
 		s.importHeldState(t, row)
