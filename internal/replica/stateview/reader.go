@@ -44,7 +44,7 @@ func viewFetch(t *engine.Transaction, operation *enginepb.PendingOperation) Fetc
 		IsReadOnly:         state.IsReadOnly, MayBeProcessed: state.MayBeProcessed, HasFailed: state.HasFailed,
 		WasIdempotent: state.WasIdempotent, IsHeld: state.Hold != nil, IsHeldByRestore: state.Hold.GetIsFromRestore(),
 		ClaimCount: state.ClaimCount, Claimant: state.Claimant, FirstSendTime: state.FirstSendTime, RetryTime: state.RetryTime,
-		UnverifiedReply: state.UnverifiedReply, DecodesReply: state.DecodesReply,
+		UnverifiedReply: state.UnverifiedReply, DecodesReply: state.DecodesReply, KeyReplacementCount: state.KeyReplacementCount,
 	}
 }
 

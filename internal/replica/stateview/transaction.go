@@ -93,6 +93,7 @@ type Fetch struct {
 	Body        []byte
 	// Digest and FetchID are the operation's, which its choice repeats. KeyID is engine.GetKeyID.
 	Digest, FetchID, KeyID uint64
+	KeyReplacementCount    uint32
 	Operation              uint32
 	IsClaimed              bool
 	// HoldsUnusableReply is that of the engine.Transaction.

@@ -97,6 +97,7 @@ func exportFetchState(state *enginepb.FetchState) *exportpb.FetchState {
 		FirstSendTime: state.FirstSendTime, RetryTime: state.RetryTime, DecodesReply: state.DecodesReply,
 		MayBeProcessed: new(state.MayBeProcessed), IsReadOnly: state.IsReadOnly, HasFailed: state.HasFailed,
 		WasIdempotent: state.WasIdempotent, SendCallId: state.SendCallId, KeyHasDigest: state.KeyHasDigest,
+		KeyReplacementCount: state.KeyReplacementCount,
 	}
 	if reply := state.UnverifiedReply; reply != nil {
 		row.UnverifiedReply = &exportpb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers}

@@ -145,6 +145,9 @@ func (s *State) ClaimFetch(claim *enginepb.FetchClaim) {
 	if !state.IsReadOnly {
 		pending.Claimed, state.Claimant = true, claim.Claimant
 		state.ClaimCount++
+		if state.KeyHasDigest {
+			state.KeyReplacementCount = max(1, state.KeyReplacementCount) // The key is unchanged, but ListAnsweredKeys needs it now.
+		}
 		state.WasIdempotent = s.catalog.FindEndpoint(pending.Endpoint).GetIdempotent()
 		state.FirstSendTime = cmp.Or(state.FirstSendTime, s.getSendTime())
 	}
@@ -170,15 +173,15 @@ func (s *State) ApplyFetchUpdate(update *enginepb.FetchUpdate) {
 
 // GetKeyID returns the number from which the idempotency key of a pending fetch derives.
 func GetKeyID(pending *enginepb.PendingOperation) uint64 {
-	return deriveKeyID(pending.Id, pending.FetchId, pending.Digest, pending.Fetch.GetKeyHasDigest())
+	return deriveKeyID(pending.Id, pending.FetchId, pending.Digest, pending.Fetch.GetKeyHasDigest(), pending.Fetch.GetKeyReplacementCount())
 }
 
 // deriveKeyID must never change, because services and audits store its results.
-func deriveKeyID(operation uint32, fetchID, digest uint64, keyHasDigest bool) uint64 {
+func deriveKeyID(operation uint32, fetchID, digest uint64, keyHasDigest bool, replacementCount uint32) uint64 {
 	if !keyHasDigest {
 		return fetchID
 	}
-	return max(1, cmp.Or(fetchID, uint64(operation))+digest)
+	return max(1, cmp.Or(fetchID, uint64(operation))+digest+uint64(max(1, replacementCount)-1))
 }
 
 // GetIdempotencyKey returns the key under which pending, a fetch of t, is sent.
@@ -188,17 +191,18 @@ func (s *State) GetIdempotencyKey(t *Transaction, pending *enginepb.PendingOpera
 
 // GetChoiceKey returns the idempotency key of the fetch that choice answers.
 func GetChoiceKey(clusterID, transactionID string, choice *programpb.Choice) string {
-	keyID := deriveKeyID(choice.Operation, choice.FetchId, choice.Digest, choice.KeyHasDigest)
+	keyID := deriveKeyID(choice.Operation, choice.FetchId, choice.Digest, choice.KeyHasDigest, choice.KeyReplacementCount)
 	return signing.NewIdempotencyKey(clusterID, transactionID, choice.Operation, keyID)
 }
 
 // ListAnsweredKeys returns the idempotency keys of the requests in an encoded record that a service may have processed.
-// It omits those with KeyHasDigest, nearly all of which are read-only.
+// It omits those of read-only requests.
 func ListAnsweredKeys(clusterID, transactionID string, record []byte) (keys []string) {
 	for reader := wire.NewReader(record); reader.Next(); {
+		choice := progress.DecodeChoice(&reader)
+		isReadOnly := choice.KeyHasDigest && choice.KeyReplacementCount == 0
 		// A retry after a failure without a status has the same key.
-		if choice := progress.DecodeChoice(&reader); choice.Kind == progress.OperationFetch && !choice.KeyHasDigest &&
-			(choice.Status != fetchFailed || choice.Number != 0) {
+		if choice.Kind == progress.OperationFetch && !isReadOnly && (choice.Status != fetchFailed || choice.Number != 0) {
 			keys = append(keys, GetChoiceKey(clusterID, transactionID, choice))
 		}
 	}

@@ -151,7 +151,7 @@ func (s *State) importFetch(pending *enginepb.PendingOperation, row *exportpb.Pe
 	if fetch := row.Fetch; fetch != nil && fetch.MayBeProcessed != nil {
 		pending.Claimed, state.MayBeProcessed, state.HasFailed = row.IsClaimed, *fetch.MayBeProcessed, fetch.HasFailed
 		state.IsReadOnly, state.WasIdempotent, state.SendCallId = fetch.IsReadOnly, fetch.WasIdempotent, fetch.SendCallId
-		state.KeyHasDigest = fetch.KeyHasDigest
+		state.KeyHasDigest, state.KeyReplacementCount = fetch.KeyHasDigest, fetch.KeyReplacementCount
 		if hold := fetch.Hold; hold != nil {
 			state.Hold = &enginepb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay}
 		}

@@ -170,10 +170,11 @@ func (s *State) sendDeferredRequests(t *Transaction) {
 	}
 }
 
-// avoidOrphanKey gives pending a new key if the service has processed another request under its present one.
+// avoidOrphanKey replaces the key of pending until the service has processed no other request under it.
 func (s *State) avoidOrphanKey(t *Transaction, pending *enginepb.PendingOperation) {
-	if s.restoration.HasOrphans() && s.restoration.HasOtherOrphan(s.GetIdempotencyKey(t, pending), pending.Body) {
+	for s.restoration.HasOrphans() && s.restoration.HasOtherOrphan(s.GetIdempotencyKey(t, pending), pending.Body) {
 		pending.Fetch.KeyHasDigest = true
+		pending.Fetch.KeyReplacementCount++
 	}
 }
 

@@ -15,7 +15,7 @@ const recordChoicesField = 1
 // and digest.
 func AppendAnswer(record []byte, operation *enginepb.PendingOperation, choice *programpb.Choice) []byte {
 	choice.Kind, choice.Digest, choice.FetchId = operation.Kind, operation.Digest, operation.FetchId
-	choice.KeyHasDigest = operation.Fetch.GetKeyHasDigest()
+	choice.KeyHasDigest, choice.KeyReplacementCount = operation.Fetch.GetKeyHasDigest(), operation.Fetch.GetKeyReplacementCount()
 	choice.ResolutionId = cmp.Or(choice.ResolutionId, operation.Fetch.GetSendCallId())
 	requestID := choice.Operation
 	choice.Operation = GetOperationID(requestID)

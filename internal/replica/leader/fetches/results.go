@@ -121,7 +121,7 @@ func (f *Scheduler) proposeResult(job *Job, status programpb.ChoiceStatus, resul
 func (f *Scheduler) predictReply(job *Job, choice *programpb.Choice) {
 	t := job.predicted
 	choice.Kind, choice.Digest = programpb.OperationKind_OPERATION_KIND_FETCH, job.Digest
-	choice.FetchId, choice.KeyHasDigest = job.FetchID, job.KeyID != job.FetchID
+	choice.FetchId, choice.KeyHasDigest, choice.KeyReplacementCount = job.FetchID, job.KeyID != job.FetchID, job.KeyReplacementCount
 	engine.SetBodyRules(choice, f.State.GetDeployment(t.Deployment).ProtocolVersion)
 	buffer := f.records.New(len(t.Record) + choice.SizeVT() + binary.MaxVarintLen32 + 1)
 	t.Record = engine.AppendChoice(append(buffer, t.Record...), choice)
