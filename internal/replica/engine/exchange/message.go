@@ -24,6 +24,7 @@ const (
 	messageMonotonicTimeTag  = 20*wire.TagStride + wire.VarintTag
 	messageTimeoutTag        = 21*wire.TagStride + wire.VarintTag
 	messageTimeToDeadlineTag = 22*wire.TagStride + wire.VarintTag
+	messageCursorsTag        = 23*wire.TagStride + wire.BytesTag
 	messageSequenceTag       = 14*wire.TagStride + wire.VarintTag
 	messageHandoverTag       = 100*wire.TagStride + wire.BytesTag
 	messageCheckTag          = 80*wire.TagStride + wire.BytesTag
@@ -51,6 +52,8 @@ const (
 	KindReturnRequest   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_RETURN_REQUEST
 	KindQueryRecipient  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_RECIPIENT
 	KindReportRecipient = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_RECIPIENT
+	KindQueryCursors    = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_CURSORS
+	KindReportCursors   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_CURSORS
 	KindReject          = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REJECT
 
 	KindConfirmReceipt = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_RECEIPT
@@ -81,6 +84,7 @@ type Message struct {
 	Failure     *enginepb.Failure
 	Topic       *enginepb.TopicMessage
 	Recipient   *enginepb.RecipientQuery
+	Cursors     *enginepb.CursorQuery
 	Handover    *enginepb.HandoverMessage
 
 	MonotonicTime, Timeout, TimeToDeadline int64
@@ -115,6 +119,9 @@ func (m *Message) appendField(buffer []byte, tag uint64) []byte {
 	buffer = wire.AppendRareNumber(buffer, messageMonotonicTimeTag, uint64(m.MonotonicTime))
 	buffer = wire.AppendRareNumber(buffer, messageTimeoutTag, uint64(m.Timeout))
 	buffer = wire.AppendRareNumber(buffer, messageTimeToDeadlineTag, uint64(m.TimeToDeadline))
+	if m.Cursors != nil {
+		buffer = wire.AppendField(buffer, messageCursorsTag/wire.TagStride, m.Cursors)
+	}
 	if m.Check != nil {
 		buffer = wire.AppendField(buffer, messageCheckTag/wire.TagStride, m.Check)
 	}
@@ -163,6 +170,9 @@ func (m *Message) DecodeFields(encoded []byte, s *State) {
 		case messageRecipientTag:
 			m.Recipient = &enginepb.RecipientQuery{}
 			tables.DecodeMessage(reader.Bytes, m.Recipient)
+		case messageCursorsTag:
+			m.Cursors = &enginepb.CursorQuery{}
+			tables.DecodeMessage(reader.Bytes, m.Cursors)
 		case messageMonotonicTimeTag:
 			m.MonotonicTime = int64(reader.Number)
 		case messageTimeoutTag:
