@@ -11,7 +11,7 @@ import (
 // AllowAbort accepts, from here on, an abort after a request to an endpoint that is not read-only.
 //
 // By default, once a service may have processed such a request, Cancel is refused,
-// and a panic, an exhausted limit or a failure at the commit holds the transaction. A lost reply waits for an operator.
+// and any failure other than a returned error or a replay mismatch holds the transaction. A lost reply waits for an operator.
 // After AllowAbort these cases abort, and a lost reply is [ErrOutcomeUnknown]. The outcome lists the requests.
 //
 // The call adds nothing to the choice record, so a migration can add it to open transactions.

@@ -150,8 +150,8 @@ func (v *verification) checkOutcome() {
 		v.addCheck("outcome", true, "the program aborted with %s", outcome.ErrorCode)
 	case outcome.Status == client.StatusAborted && slices.Contains(clusterAbortCodes, outcome.ErrorCode):
 		v.addCheck("outcome", true, "the cluster aborted with %s, which the hash does not cover", outcome.ErrorCode)
-	case outcome.Status == client.StatusAborted && outcome.ErrorCode == abortcode.Panic && v.completion == nil:
-		v.addCheck("outcome", true, "the cluster aborted with panic after a hold, which the hash does not cover")
+	case outcome.Status == client.StatusAborted && (outcome.ErrorCode == abortcode.Panic || outcome.ErrorCode == abortcode.ProgramError) && v.completion == nil:
+		v.addCheck("outcome", true, "the cluster aborted with %s after a hold, which the hash does not cover", outcome.ErrorCode)
 	default:
 		v.addCheck("outcome", false, "status is %q with error_code %q, but the program %s",
 			outcome.Status, outcome.ErrorCode, buildSummary(nil, &programpb.Record{}, v.completion).Ending)

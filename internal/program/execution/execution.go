@@ -100,6 +100,8 @@ type Execution struct {
 	errorCode    string
 	errorMessage string
 	diagnostic   string
+	// isProgramError is set if the program has returned that error. The engine may hold the transaction after any other.
+	isProgramError bool
 }
 
 // endedExecution is what a handle points to after its execution. By the invariant it is immutable.
@@ -223,8 +225,15 @@ func (e *Execution) rejectInput(reason string) {
 func (e *Execution) abortWithError(err error) {
 	// Both calls may run user code that panics, so they precede the change of state.
 	e.errorCode, e.errorMessage = GetErrorCode(err), truncateMessage(err.Error())
-	e.state = stateAborted
+	e.state, e.isProgramError = stateAborted, false
 	e.cancelPendingOperations()
+}
+
+// returnError ends the execution with the error that its program has returned.
+func (e *Execution) returnError(err error) {
+	e.requireActive()
+	e.abortWithError(err)
+	e.isProgramError = true
 }
 
 func (e *Execution) commitResult(result []byte) {

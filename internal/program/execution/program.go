@@ -49,7 +49,11 @@ func NewProgram[Input, Result any](name string, function func(*Execution, Input)
 		RecordReading(e, inputValue, "", encodedInput, input, nil)
 		e.state = stateRunning
 		result, err := function(e, input)
-		e.RequireNoError(cmp.Or(err, e.main.childError))
+		if err := cmp.Or(err, e.main.childError); err != nil {
+			e.returnError(err)
+			return
+		}
+		e.requireActive()
 		e.commitResult(resultCodec.EncodePayload(e, "result", &result))
 	}}
 }

@@ -100,6 +100,9 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 	default:
 		// The engine never learns of the operations of the last step, nor of their cancellation.
 		w.step, step.Completion = w.step[:0], e.encodeCompletion()
+		if e.state == stateAborted {
+			step.IsProgramError = new(e.isProgramError)
+		}
 		if task.Kind == programpb.TaskKind_TASK_KIND_STEP {
 			step.CancelledOperations = slices.DeleteFunc(newlyCancelledIDs, func(id uint32) bool { return id >= task.KnownOperationCount })
 		}

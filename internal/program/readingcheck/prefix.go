@@ -62,12 +62,17 @@ func (c *check) comparePrefix(prefix *replayedPrefix, failure string) {
 	}
 }
 
-func hasPanicked(step *programpb.Step) bool {
+// hasFailed reports whether step ends with a panic, or with another error that its program has not returned.
+func hasFailed(step *programpb.Step) bool {
 	var completion programpb.Completion
-	return step.Held || completion.UnmarshalVT(step.Completion) == nil && completion.ErrorCode == abortcode.Panic
+	if step.Held || completion.UnmarshalVT(step.Completion) != nil {
+		return step.Held
+	}
+	isFromSDK := step.IsProgramError != nil && !*step.IsProgramError
+	return completion.ErrorCode == abortcode.Panic || isFromSDK && completion.ErrorCode != abortcode.ReplayMismatch
 }
 
-// compareBeforePanic permits the target's rejection if the source panics no later than on that message, which no step
+// compareBeforePanic permits the target's rejection if the source fails no later than on that message, which no step
 // has then consumed. It ends the check.
 func (c *check) compareBeforePanic(rejection *programpb.Rejection) {
 	var record programpb.Record
@@ -81,7 +86,7 @@ func (c *check) compareBeforePanic(rejection *programpb.Rejection) {
 		c.source.Execute(task, func(result *programpb.TaskResult) { done(&replayedPrefix{len(task.Record), decodeStep(result)}) })
 	}
 	replayChoices(index+1, func(withMessage *replayedPrefix) {
-		if index < 0 || !hasPanicked(withMessage.step) {
+		if index < 0 || !hasFailed(withMessage.step) {
 			c.done(describeRejection(rejection))
 			return
 		}

@@ -81,7 +81,7 @@ func (c *check) replaySource(targetResult *programpb.TaskResult) {
 	c.source.Execute(c.task, func(result *programpb.TaskResult) {
 		sourceStep := decodeStep(result)
 		switch rejection := findNewRejection(sourceStep, targetStep); {
-		case rejection != nil && hasPanicked(sourceStep):
+		case rejection != nil && hasFailed(sourceStep):
 			c.compareBeforePanic(rejection)
 		case result.FailureCode == "":
 			c.done(c.compareSteps(sourceStep, targetStep))

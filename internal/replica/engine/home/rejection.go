@@ -37,7 +37,7 @@ func (s *State) mayDeferRecordLimit(t *Transaction, choice *programpb.Choice, by
 	return (isMessage || t.Runnable) && len(t.Record)+byteCount <= maxUncheckedRecordBytes
 }
 
-// rejectMessages handles the rejections of step, and gives step request IDs. It aborts t if the record exceeds
+// rejectMessages handles the rejections of step, and gives step request IDs. It fails t if the record exceeds
 // MaxRecordBytes without the rejected payloads.
 func (s *State) rejectMessages(t *Transaction, step *progress.Step) {
 	var markers []byte
@@ -46,7 +46,7 @@ func (s *State) rejectMessages(t *Transaction, step *progress.Step) {
 		for i, encoded := range step.Rejections {
 			rejections[i] = &programpb.Rejection{}
 			if rejections[i].UnmarshalVT(encoded) != nil {
-				s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a rejection that does not decode")
+				s.failTransaction(t, abortcode.WorkerCrash, "the worker returned a rejection that does not decode")
 				return
 			}
 		}

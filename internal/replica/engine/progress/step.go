@@ -24,6 +24,7 @@ const (
 	stepDiagnosticTag           = 5*wire.TagStride + wire.BytesTag
 	stepHeldTag                 = 6*wire.TagStride + wire.VarintTag
 	stepForbidsAbortTag         = 7*wire.TagStride + wire.VarintTag
+	stepIsProgramErrorTag       = 8*wire.TagStride + wire.VarintTag
 	stepHasFetchIDsTag          = 13*wire.TagStride + wire.VarintTag
 	stepRejectionsTag           = 15*wire.TagStride + wire.BytesTag
 
@@ -40,7 +41,9 @@ type Step struct {
 	IsMalformed, IsCompletionMalformed bool
 	CancellationDisabled, Held         bool
 	HasFetchIDs, ForbidsAbort          bool
-	Operations                         []Operation
+	// isProgramError is valid if hasErrorOrigin is set.
+	isProgramError, hasErrorOrigin bool
+	Operations                     []Operation
 	// cases backs the DecodedCases of the operations.
 	cases                  []SelectCase
 	CancelledOperations    []uint32
@@ -75,6 +78,8 @@ func (d *Step) DecodeFields(encoded []byte) {
 			d.Diagnostic = reader.Bytes
 		case stepForbidsAbortTag:
 			d.ForbidsAbort = reader.Number != 0
+		case stepIsProgramErrorTag:
+			d.isProgramError, d.hasErrorOrigin = reader.Number != 0, true
 		case stepHeldTag:
 			d.Held = reader.Number != 0
 		case stepHasFetchIDsTag:
@@ -177,12 +182,17 @@ func (d *Step) HasValidAddresses() bool {
 		(!d.HasContinuation || hasValidFollowUp(d.Completion))
 }
 
-// GetFailure returns the error of the completion if that is a panic or an exhausted limit, and otherwise nil.
+// earlierFailureCodes are those with which an SDK that predates Step.is_program_error ends a program.
+var earlierFailureCodes = []string{abortcode.Panic, abortcode.LimitExceeded, abortcode.InvalidArgument}
+
+// GetFailure returns the error of the completion, whatever its code, unless the program has returned it or it is a replay
+// mismatch. It returns nil without such an error.
 func (d *Step) GetFailure() *enginepb.Failure {
-	if string(d.ErrorCode) == abortcode.Panic || string(d.ErrorCode) == abortcode.LimitExceeded {
-		return &enginepb.Failure{Code: string(d.ErrorCode), Message: string(d.ErrorMessage)}
+	code := string(d.ErrorCode)
+	if code == "" || code == abortcode.ReplayMismatch || d.isProgramError || !d.hasErrorOrigin && !slices.Contains(earlierFailureCodes, code) {
+		return nil
 	}
-	return nil
+	return &enginepb.Failure{Code: code, Message: string(d.ErrorMessage)}
 }
 
 // FindOnlyOperation returns nil unless all that the step does is to issue one operation of the given kind.

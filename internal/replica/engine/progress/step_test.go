@@ -20,6 +20,9 @@ func convertDecodedStep(view *Step) (*programpb.Step, *programpb.Completion) {
 		CancelledOperations: view.CancelledOperations, CancellationDisabled: view.CancellationDisabled, ForbidsAbort: view.ForbidsAbort,
 		Completion: view.Completion, Diagnostic: string(view.Diagnostic), Held: view.Held, HasFetchIds: view.HasFetchIDs,
 	}
+	if view.hasErrorOrigin {
+		step.IsProgramError = &view.isProgramError
+	}
 	for _, encoded := range view.Rejections {
 		rejection := &programpb.Rejection{}
 		tables.DecodeMessage(encoded, rejection)
