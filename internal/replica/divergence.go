@@ -20,6 +20,9 @@ const (
 	reloadTimeout = 3 * time.Second
 )
 
+// errNoCommonHash means that the group can confirm no output.
+var errNoCommonHash = errors.New("the group has no common state hash")
+
 // divergenceDetector compares this replica's state hashes with those of its peers, and decides when the replica is
 // rebuilt from its peers or reloaded from its disk.
 type divergenceDetector struct {
@@ -88,14 +91,19 @@ func (d *divergenceDetector) findHash(slot int, index uint64) (hash uint64, exis
 	return d.hashes[slot][position].Hash, true
 }
 
-// findCommonHash returns a hash that replicaCount replicas have reported for an index.
-func (d *divergenceDetector) findCommonHash(index uint64, replicaCount int) (uint64, bool) {
-	var hashes []uint64
+// listHashes returns those that the replicas have reported for an index.
+func (d *divergenceDetector) listHashes(index uint64) (hashes []uint64) {
 	for slot := range d.hashes {
 		if hash, exists := d.findHash(slot, index); exists {
 			hashes = append(hashes, hash)
 		}
 	}
+	return hashes
+}
+
+// findCommonHash returns a hash that replicaCount replicas have reported for an index.
+func (d *divergenceDetector) findCommonHash(index uint64, replicaCount int) (uint64, bool) {
+	hashes := d.listHashes(index)
 	slices.Sort(hashes)
 	for i := replicaCount - 1; i < len(hashes); i++ {
 		if hashes[i] == hashes[i-replicaCount+1] {
@@ -137,10 +145,14 @@ func (d *divergenceDetector) markDiverged(index uint64, cause string) {
 // handleTick returns an error if the replica must be replaced. The error matches platform.ErrCorrupt for a rebuild.
 func (d *divergenceDetector) handleTick() error {
 	d.compareWithMajority()
+	suspicion := d.findSuspicion()
+	if errors.Is(suspicion, errNoCommonHash) && !d.isDiverged {
+		d.alarms.raiseAlarm(alarmDiverged, statusTimeout, suspicion.Error()+"; each reloads its state from its disk, see docs/recovery.md")
+	}
 	switch now := d.loop.Now(); {
 	case d.isDiverged && (!d.hasApplyFailed() || d.hasMajorityPassed(d.failedIndex)) && d.mayRebuild():
 		return fmt.Errorf("%w: %w", platform.ErrCorrupt, d.alarms.getCause(alarmDiverged))
-	case !d.hasApplyFailed() && (d.isDiverged || !d.isOutvoted()):
+	case !d.hasApplyFailed() && (d.isDiverged || suspicion == nil):
 		d.reloadTime = now + reloadTimeout
 		return nil
 	case now < d.reloadTime:
@@ -148,7 +160,7 @@ func (d *divergenceDetector) handleTick() error {
 	case d.hasApplyFailed():
 		return d.alarms.getCause(alarmDiverged)
 	default:
-		return errors.New("two peers agree on a state hash that differs from this replica's")
+		return suspicion
 	}
 }
 
@@ -175,15 +187,21 @@ func (d *divergenceDetector) hasMajorityPassed(index uint64) bool {
 	}) >= platform.Majority
 }
 
-// isOutvoted reports whether the latest hash on which two replicas agree is not this replica's. With two nodes
-// down, no majority can have another hash than this replica.
-func (d *divergenceDetector) isOutvoted() bool {
+// findSuspicion returns why the replica should be reloaded although no majority has another hash, or nil. With two nodes
+// down, no majority can have one. It uses the latest index at which two replicas agree, or a majority has reported.
+func (d *divergenceDetector) findSuspicion() error {
 	for _, own := range slices.Backward(d.hashes[d.self.Slot]) {
 		if _, exists := d.findCommonHash(own.Index, 2); exists {
-			return !d.isConfirmedAt(own.Index)
+			if d.isConfirmedAt(own.Index) {
+				return nil
+			}
+			return errors.New("two peers agree on a state hash that differs from this replica's")
+		}
+		if hashCount := len(d.listHashes(own.Index)); hashCount >= platform.Majority {
+			return fmt.Errorf("%w: %d replicas have different ones at log index %d", errNoCommonHash, hashCount, own.Index)
 		}
 	}
-	return false
+	return nil
 }
 
 // mayRebuild lets one replica at a time give up its vote, and only while a majority of healthy voters is up.

@@ -148,6 +148,10 @@ func (s *State) SetAddressHashBits(bitCount int) {
 	s.shared.AddressHasher = progress.AddressHasher{Shift: uint8(64 - bitCount)}
 }
 
+// EnableEagerEviction keeps no record decoded, which is slow. Tests compare such a state with an ordinary one, to find a change
+// that does not reach its cell.
+func (s *State) EnableEagerEviction() { s.registry.EnableEagerEviction() }
+
 // CheckInvariants returns an error that describes each broken invariant, or nil. It visits the whole state, and is
 // called between entries by tests and the simulator.
 func (s *State) CheckInvariants() error {

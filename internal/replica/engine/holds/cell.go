@@ -20,7 +20,10 @@ const (
 	holdIsScanning
 )
 
-// AppendFields appends p to a cell.
+// The encoding of a field must not depend on the value of another. A replica on which the record stays decoded would keep
+// what the cell omits, and compute other results.
+
+// AppendFields appends p to a cell, which it ends.
 func (p *Participation) AppendFields(buffer []byte) []byte {
 	buffer = tables.AppendNumber(tables.AppendNumber(buffer, p.PrepareTimestamp), len(p.Holds))
 	for _, h := range p.Holds {
@@ -30,9 +33,8 @@ func (p *Participation) AppendFields(buffer []byte) []byte {
 	for i := range p.Effects {
 		buffer = tables.AppendBytes(buffer, p.Effects[i].Encoded)
 	}
-	if p.PrepareTimestamp != 0 {
+	if p.PrepareTime != 0 || p.OverflowCheck != (OverflowCheck{}) {
 		buffer = tables.AppendNumber(buffer, p.PrepareTime)
-	} else if len(p.Effects) > 0 {
 		buffer = tables.AppendNumber(tables.AppendNumber(buffer, p.OverflowCheck.Clock), p.OverflowCheck.AmountsHash)
 	}
 	return buffer
@@ -49,21 +51,21 @@ func (p *Participation) ReadFields(r *tables.CellReader) {
 	for range r.ReadNumber() {
 		p.Effects = progress.AppendEffect(p.Effects, r.ReadBytes())
 	}
-	if p.PrepareTimestamp != 0 {
-		p.PrepareTime = r.ReadInt64()
-	} else if len(p.Effects) > 0 {
-		p.OverflowCheck = OverflowCheck{r.ReadInt64(), r.ReadNumber()}
+	if r.Offset < len(r.Content) {
+		p.PrepareTime, p.OverflowCheck = r.ReadInt64(), OverflowCheck{r.ReadInt64(), r.ReadNumber()}
 	}
 }
 
 func (h *Hold) appendFields(buffer []byte) []byte {
+	hasWait := h.Position != 0 || h.TimeoutTime|h.BlockingTimestamp|h.DeadlineTime != 0 || len(h.Cases)+len(h.Selectors)+len(h.TopicWaits) > 0
+	hasMessage := h.Message != 0 || h.messageShard != 0
 	flags := tables.EncodeFlag(holdIsExclusive, h.Exclusive) | tables.EncodeFlag(holdIsRejected, h.IsRejected) |
-		tables.EncodeFlag(holdIsWaiting, h.Position != 0) | tables.EncodeFlag(holdHasMessage, h.Message != 0) |
+		tables.EncodeFlag(holdIsWaiting, hasWait) | tables.EncodeFlag(holdHasMessage, hasMessage) |
 		tables.EncodeFlag(holdOwnsMessage, h.Owned.Content != nil) | tables.EncodeFlag(holdHasDefaultTTL, h.Owned.HasDefaultTTL) |
 		tables.EncodeFlag(holdHasStartTime, h.StartTime != 0) | tables.EncodeFlag(holdIsScanning, h.IsScanning())
 	buffer = tables.AppendNumber(append(buffer, flags, byte(h.Kind)), h.ID)
 	buffer = tables.AppendNumber(tables.AppendBytes(buffer, h.Address), h.Amount)
-	if h.Position != 0 {
+	if hasWait {
 		buffer = tables.AppendNumber(tables.AppendNumber(tables.AppendNumber(buffer, h.Position), h.TimeoutTime), h.BlockingTimestamp)
 		buffer = tables.AppendBytes(tables.AppendBytes(buffer, h.Cases), h.Selectors)
 		buffer = tables.AppendNumber(tables.AppendNumber(buffer, h.DeadlineTime), len(h.TopicWaits))
@@ -80,7 +82,7 @@ func (h *Hold) appendFields(buffer []byte) []byte {
 			buffer = tables.AppendNumber(buffer, rank)
 		}
 	}
-	if h.Message != 0 {
+	if hasMessage {
 		buffer = tables.AppendNumber(tables.AppendNumber(buffer, h.Message), int(h.messageShard))
 	}
 	if h.Owned.Content != nil {
@@ -106,8 +108,9 @@ func (h *Hold) readFields(r *tables.CellReader) {
 		h.StartTime = int64(r.ReadWord())
 	}
 	if flags&holdIsScanning != 0 {
-		for range r.ReadNumber() {
-			h.ScanRanks = append(h.ScanRanks, r.ReadNumber())
+		h.ScanRanks = make([]uint64, r.ReadNumber())
+		for i := range h.ScanRanks {
+			h.ScanRanks[i] = r.ReadNumber()
 		}
 	}
 	if flags&holdHasMessage != 0 {

@@ -176,7 +176,7 @@ func (s *State) HandleUnprepare(transaction core.Reference) {
 		s.discardEffects(p)
 		s.removePrepare(p)
 		s.unmarkPrepared(p)
-		p.PrepareTimestamp, p.Effects, p.OverflowCheck = 0, nil, holds.OverflowCheck{}
+		p.PrepareTimestamp, p.PrepareTime, p.Effects, p.OverflowCheck = 0, 0, nil, holds.OverflowCheck{}
 	}
 	home, number := core.SplitReference(transaction)
 	s.exchange.SendMessage(home, s.exchange.NewMessage(exchange.KindUnprepared, number))

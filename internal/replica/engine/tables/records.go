@@ -87,6 +87,8 @@ type RecordTable[T any, P decodedRecord[T]] struct {
 	BeforeModify func(number uint64)
 	// FlushPrefetches each queue one further link of the memory that AppendCell reads outside the record.
 	FlushPrefetches []func(P, *memory.PrefetchQueue)
+	// evictsEagerly is set by Registry.EnableEagerEviction.
+	evictsEagerly bool
 	// touched lists the records that were used since the last EndCommand. Any other modified record is in
 	// unflushed, so a flush takes time in proportion to the changes.
 	touched, unflushed []P
@@ -317,6 +319,8 @@ func (t *RecordTable[T, P]) EndCommand() {
 		case !header.isCached:
 		case header.Deleted:
 			t.releaseRecord(record)
+		case t.evictsEagerly && record.IsCold():
+			t.EvictRecord(record)
 		// A record that was only read may be that of a prediction, whose command follows in a later entry.
 		case header.Modified && header.cell.GetSize() <= MaxColdCellBytes && record.IsCold():
 			t.EvictRecord(record)
@@ -331,9 +335,24 @@ func (t *RecordTable[T, P]) EndCommand() {
 func (t *RecordTable[T, P]) EndEntry(entryTime int64) {
 	t.EndCommand()
 	t.Cells.ReclaimRecords()
+	if t.evictsEagerly {
+		t.evictAllRecords()
+	}
 	t.evictIdleRecords(min(t.Cached.GetCount()/sweepPeriod+1, maxSweepCount+2*t.CreatedCount))
 	t.Time += uint32(max(1, (entryTime-t.lastEntryTime)/1000))
 	t.lastEntryTime, t.CreatedCount = entryTime, 0
+}
+
+func (t *RecordTable[T, P]) enableEagerEviction() { t.evictsEagerly = true }
+
+// evictAllRecords leaves only the deleted records, which EndCommand releases.
+func (t *RecordTable[T, P]) evictAllRecords() {
+	t.swept = t.Cached.Sweep(TruncateSlice(t.swept), t.Cached.GetCount())
+	for _, record := range t.swept {
+		if !castToHeader(record).Deleted {
+			t.EvictRecord(record)
+		}
+	}
 }
 
 // evictIdleRecords examines the next recordCount decoded records.
@@ -425,6 +444,9 @@ func (t *RecordTable[T, P]) PrefetchCells() {
 // EndCommandAndReuse is for a table whose records no result points to.
 func (t *RecordTable[T, P]) EndCommandAndReuse() {
 	if len(t.touched) > 0 {
+		if t.evictsEagerly {
+			t.evictAllRecords()
+		}
 		t.EndCommand()
 		t.ReuseRecords()
 	}

@@ -83,6 +83,16 @@ func (r *Registry) FlushRecords() {
 	}
 }
 
+// EnableEagerEviction makes each RecordTable evict a record after each command that uses it. One that the result of the entry
+// may point to follows at the end of the entry.
+func (r *Registry) EnableEagerEviction() {
+	for _, container := range r.stored {
+		if table, hasRecords := container.StoredContainer.(interface{ enableEagerEviction() }); hasRecords {
+			table.enableEagerEviction()
+		}
+	}
+}
+
 // ReclaimRecords invalidates the values that have been replaced or deleted.
 func (r *Registry) ReclaimRecords() {
 	for _, container := range r.reclaimable {

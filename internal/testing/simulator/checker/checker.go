@@ -133,6 +133,8 @@ func (c *Checker) newState(group int) *engine.State {
 		state.SetAddressHashBits(c.config.AddressHashBits)
 	}
 	c.config.SetWorkBudget(state)
+	// The replicas keep records decoded, so their state hashes show any result that depends on that.
+	state.EnableEagerEviction()
 	return state
 }
 

@@ -162,6 +162,9 @@ func (c *Checker) ObserveEntry(node platform.NodeID, index uint64, data []byte) 
 		g.checkInvariants()
 		g.stateHash = g.state.GetHash()
 		g.stateHashes[g.stateHash] = true
+		if index%reloadInterval == 0 {
+			c.checkRebuiltIndexes(g)
+		}
 	}
 	g.entries[index] = committedEntry{dataHash, g.stateHash, g.state.GetAttestedHash()}
 	return true
