@@ -104,6 +104,9 @@ type Config struct {
 	// platform.QueueSnapshot. An error keeps the snapshot from replacing the previous one and the log, and matches
 	// platform.ErrCorrupt if the files were read.
 	VerifySnapshot func(directory string) error
+	// HandleDamagedSegment, unless nil, is called in such a job if a segment that WriteSnapshot has linked is damaged. The
+	// previous snapshot and the log are kept, so the application can recreate the segment.
+	HandleDamagedSegment func(cause error)
 	// SyncApplication makes durable what the application has derived from the applied entries and no snapshot contains.
 	// It is called on the state stage, before a leader's snapshot replaces the log.
 	SyncApplication func(done func(error))

@@ -34,6 +34,16 @@ func (c *Client) RetainLogAfter(index uint64) {
 	c.postToNode(func() { c.node.snapshots.retainedIndex = &index })
 }
 
+// VerifyLatestSnapshot is called when a copy of a file has not had the checksum of its manifest. The node is rebuilt if its file
+// is damaged, and otherwise writes another snapshot.
+func (c *Client) VerifyLatestSnapshot() {
+	c.postToNode(func() {
+		if latest := c.node.snapshots.latest; latest != nil {
+			c.node.verifySuspectSnapshot(latest)
+		}
+	})
+}
+
 // GetLatestSnapshot returns the latest snapshot and the directory of its files, or nil.
 func (c *Client) GetLatestSnapshot() (manifest *snapshot.Manifest, stateDirectory string) {
 	store := snapshot.Store{RootDirectory: c.config.Directory, RelativePath: snapshotDirectory}

@@ -163,6 +163,9 @@ func (n *Node) writeSnapshot(manifest *snapshot.Manifest) {
 		manifest.TermEnds = n.listTermEndsBefore(manifest.Term)
 		n.stage.Submit(platform.QueueSnapshot, func() func() {
 			err := store.Seal(manifest, previous, n.config.verifySnapshot)
+			if errors.Is(err, snapshot.ErrDamagedSegment) && n.config.HandleDamagedSegment != nil {
+				n.config.HandleDamagedSegment(err)
+			}
 			return func() { n.finishSnapshot(manifest, err) }
 		})
 	}
@@ -179,7 +182,7 @@ func (n *Node) finishSnapshot(manifest *snapshot.Manifest, err error) {
 		n.logger.Info("wrote snapshot", "index", manifest.Index, "bytes", s.latestBytes, "file_count", len(manifest.Files))
 	case errors.Is(err, errUnloadableSnapshot):
 		n.handleUnloadableSnapshot(manifest, err)
-	case errors.Is(err, platform.ErrCorrupt):
+	case errors.Is(err, platform.ErrCorrupt) && !errors.Is(err, snapshot.ErrDamagedSegment):
 		n.haltReplica(err, n.applied.index)
 	case errors.Is(err, snapshot.ErrCanceled):
 		n.removeSnapshot(manifest.Name)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/node/server"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
 
@@ -62,26 +64,28 @@ func (s backupService) DownloadFile(
 func (s backupService) sendFile(
 	ctx context.Context, request *reprisev1.DownloadFileRequest, stream *connect.ServerStream[reprisev1.BackupData],
 ) error {
-	locateFile := func() (string, error) {
-		return callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(string, *reprisev1.Error)) {
+	locateFile := func() (*replica.CheckpointFile, error) {
+		return callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*replica.CheckpointFile, *reprisev1.Error)) {
 			replicaapi.ConvertError(done)(r.Backups.LocateCheckpointFile(request.Epoch, request.Path))
 		})
 	}
-	path, err := locateFile()
+	located, err := locateFile()
 	if err != nil {
 		return err
 	}
-	file, err := os.Open(path)
+	file, err := os.Open(located.Path)
 	if err != nil {
 		return s.newReadError(err)
 	}
 	defer file.Close()
+	// The backup computes its checksums from what it receives, possibly hours after the checkpoint was verified.
+	content := disk.NewVerifyingReader(file, located.Checksum)
 	for buffer := make([]byte, backupDataBytes); err == nil; {
-		byteCount, readErr := file.Read(buffer)
+		byteCount, readErr := content.Read(buffer)
 		if readErr == io.EOF {
 			return nil
 		} else if readErr != nil {
-			return s.newReadError(readErr)
+			return s.newReadError(fmt.Errorf("%s: %w", request.Path, readErr))
 		}
 		err = stream.Send(&reprisev1.BackupData{Data: buffer[:byteCount]})
 		if err == nil {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -48,6 +49,8 @@ type StreamPosition struct{ LastSent, LastAcknowledged, LastReceived uint64 }
 type CheckpointFile struct {
 	Path string
 	Size int64
+	// Checksum is the result of snapshot.ComputeChecksum, which a download verifies.
+	Checksum uint64
 }
 
 // checkpointer writes this replica's checkpoint for a backup. One replica of a group does so, normally a
@@ -186,17 +189,20 @@ func (c *checkpointer) writeFiles(target *storedCheckpoint) {
 	})
 }
 
-// listFiles first proves that the files load, so that no backup gets a checkpoint that cannot be restored.
+// listFiles proves that the files load, so that no backup gets a checkpoint that cannot be restored. That follows the checksums,
+// so that no damage can pass both.
 func (c *checkpointer) listFiles(target *storedCheckpoint, err error) {
 	c.loop.Submit(platform.QueueSnapshot, func() func() {
-		if err == nil {
-			err = c.loader.verifyCheckpoint(target.directory)
-		}
 		var files [4][]CheckpointFile
 		for i, subdirectory := range [...]string{"", checkpointDirectoryName, rowDirectoryName, executables.Subdirectory} {
 			if err == nil {
 				files[i], err = listRegularFiles(c.fileSystem, target.directory, subdirectory)
 			}
+		}
+		if errors.Is(err, snapshot.ErrDamagedSegment) {
+			c.loader.rows.markIfCorrupt(err)
+		} else if err == nil {
+			err = c.loader.verifySnapshot(target.directory)
 		}
 		return func() {
 			if errors.Is(err, platform.ErrCorrupt) {
@@ -229,12 +235,15 @@ func listRegularFiles(
 		if err != nil {
 			return nil, err
 		}
-		size, err := file.Size()
-		err = errors.Join(err, file.Close())
-		if err != nil {
+		listed := CheckpointFile{Path: path}
+		listed.Size, err = file.Size()
+		if err == nil {
+			listed.Checksum, err = snapshot.ComputeChecksum(path, file, listed.Size)
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
 			return nil, err
 		}
-		files = append(files, CheckpointFile{Path: path, Size: size})
+		files = append(files, listed)
 	}
 	return files, nil
 }

@@ -132,7 +132,7 @@ func (r *Replica) openConsensus() (err error) {
 		Application: r, Logger: config.Logger,
 		NeedsPreload: values.needsPreload, Preload: values.preloadEntry, PrepareEntry: values.prepareEntry,
 		ApplyEarly: r.applyEarly, MayApplyEarly: r.mayApplyEarly,
-		VerifySnapshot: r.loader.verifySnapshot, HasValidState: r.hasValidState,
+		VerifySnapshot: r.loader.verifySnapshot, HandleDamagedSegment: r.loader.rows.markIfCorrupt, HasValidState: r.hasValidState,
 		SyncApplication:  func(done func(error)) { r.history.Sync(done) },
 		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes,
 	})

@@ -102,19 +102,21 @@ func (s *BackupService) useReadyCheckpoint(epoch uint64) (*storedCheckpoint, *re
 	return current, err
 }
 
-// LocateCheckpointFile returns the location of a file that a ready checkpoint lists. A download repeats the call
+// LocateCheckpointFile returns a file that a ready checkpoint lists, with its location as Path. A download repeats the call
 // to keep the checkpoint.
-func (s *BackupService) LocateCheckpointFile(epoch uint64, path string) (string, *request.Error) {
+func (s *BackupService) LocateCheckpointFile(epoch uint64, path string) (*CheckpointFile, *request.Error) {
 	current, err := s.useReadyCheckpoint(epoch)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	hasPath := func(file CheckpointFile) bool { return file.Path == path }
-	if !slices.ContainsFunc(current.description.StateFiles, hasPath) &&
-		!slices.ContainsFunc(current.description.Executables, hasPath) {
-		return "", request.NewError(request.InvalidArgument, "path: the checkpoint has no file %.100q", path)
+	for _, files := range [...][]CheckpointFile{current.description.StateFiles, current.description.Executables} {
+		if index := slices.IndexFunc(files, func(file CheckpointFile) bool { return file.Path == path }); index >= 0 {
+			located := files[index]
+			located.Path = filepath.Join(current.directory, path)
+			return &located, nil
+		}
 	}
-	return filepath.Join(current.directory, path), nil
+	return nil, request.NewError(request.InvalidArgument, "path: the checkpoint has no file %.100q", path)
 }
 
 // HistoryPart is a result of history.Store.ExportBlocks. Data is empty at the end of the checkpoint's history.

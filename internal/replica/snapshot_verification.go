@@ -12,19 +12,10 @@ const maxVerifiedIndexRows = 1 << 16
 
 // verifySnapshot proves that the snapshot in directory loads and has its state hash, by loading it as a restart would. A
 // peer's confirmation does not: the hashes are incremental, and do not see what was written. Of a segment, it reads the hashes
-// of the rows. The rows were read back when they were written, and are scrubbed.
+// of the rows. snapshot.ComputeChecksum verifies the rest.
 //
 // It must run on platform.QueueSnapshot, like every other load.
-func (l *stateLoader) verifySnapshot(directory string) error {
-	return l.verifyDirectory(directory, false)
-}
-
-// verifyCheckpoint is verifySnapshot that also reads each row.
-func (l *stateLoader) verifyCheckpoint(directory string) error {
-	return l.verifyDirectory(directory, true)
-}
-
-func (l *stateLoader) verifyDirectory(directory string, readsRows bool) (err error) {
+func (l *stateLoader) verifySnapshot(directory string) (err error) {
 	verifier := &stateLoader{
 		group: l.group, groupCount: l.groupCount, addressHashBits: l.addressHashBits, storeConfig: l.storeConfig,
 		rows: l.rows, isVerifier: true,
@@ -40,9 +31,5 @@ func (l *stateLoader) verifyDirectory(directory string, readsRows bool) (err err
 	if err != nil {
 		return err
 	}
-	if readsRows {
-		err = verifySegments(machine.cells)
-		l.rows.markIfCorrupt(err)
-	}
-	return errors.Join(err, machine.data.Shutdown(), l.rows.closeStore(machine.cells))
+	return errors.Join(machine.data.Shutdown(), l.rows.closeStore(machine.cells))
 }

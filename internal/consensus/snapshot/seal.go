@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
 const (
@@ -20,6 +21,9 @@ const (
 	// sampleBytes is compared at each end of an immutable file before its checksum is reused.
 	sampleBytes = 4 << 10
 )
+
+// ErrDamagedSegment is matched by the error for a segment that lacks the hash in its name. So is platform.ErrCorrupt.
+var ErrDamagedSegment = errors.New("a segment is damaged")
 
 // IsImmutablePath reports whether a file at relativePath in a snapshot is a hard link to a file that
 // its writer synced, and has the same contents as the file at that path in the previous snapshot, if
@@ -43,7 +47,8 @@ func RemoveSegments(manifest *Manifest) *Manifest {
 // manifest, and publishes the snapshot. Immutable files that are also in previous, which may be nil,
 // are not read again. Previous must be the snapshot that the state was last written to or loaded from.
 //
-// verifyState, unless nil, must accept the directory first. It follows the checksums, so that no damage can pass both.
+// Peers and the archive trust the checksums, so none may be computed from damaged bytes. ComputeChecksum verifies the segments.
+// verifyState, unless nil, must verify the other files. It follows the checksums, so that no damage can pass both.
 func (s Store) Seal(manifest, previous *Manifest, verifyState func(directory string) error) error {
 	sealer := sealer{store: s, manifest: manifest, previous: previous, previousFiles: map[string]*consensuspb.SnapshotFile{}}
 	for _, file := range previous.GetFiles() {
@@ -102,7 +107,7 @@ func (s *sealer) addFile(relativePath string) (err error) {
 		s.manifest.Files = append(s.manifest.Files, known)
 		return nil
 	}
-	checksum, err := computeChecksum(file, size)
+	checksum, err := ComputeChecksum(relativePath, file, size)
 	if err != nil {
 		return err
 	}
@@ -130,10 +135,16 @@ func (s *sealer) matchesPrevious(file platform.File, known *consensuspb.Snapshot
 	return true
 }
 
-func computeChecksum(file platform.File, size int64) (uint64, error) {
+// ComputeChecksum returns the 64-bit XXH3 of the file at relativePath in a snapshot. The same read verifies a segment.
+func ComputeChecksum(relativePath string, file platform.File, size int64) (uint64, error) {
 	hasher := xxh3.New()
-	_, err := io.CopyBuffer(hasher, io.NewSectionReader(file, 0, size), make([]byte, min(size+1, readBufferBytes)))
-	return hasher.Sum64(), err
+	if _, err := io.CopyBuffer(hasher, io.NewSectionReader(file, 0, size), make([]byte, min(size+1, readBufferBytes))); err != nil {
+		return 0, err
+	}
+	if err := disk.CheckHashedName(relativePath, hasher.Sum128()); err != nil && isSegmentPath(relativePath) {
+		return 0, fmt.Errorf("%w: %w", ErrDamagedSegment, err)
+	}
+	return hasher.Sum64(), nil
 }
 
 // Verify reads all files of a published snapshot. The error matches platform.ErrCorrupt if one is
@@ -157,7 +168,7 @@ func (s Store) verifyFile(directory string, expected *consensuspb.SnapshotFile) 
 	if err != nil {
 		return err
 	}
-	checksum, err := computeChecksum(file, size)
+	checksum, err := ComputeChecksum(expected.Path, file, size)
 	if err != nil {
 		return classifyMissingFile(err)
 	}

@@ -30,7 +30,8 @@ type Engine interface {
 	Open(directory string) (Database, error)
 	// Restore creates a database with the contents of a checkpoint in directory, which must not exist.
 	// It shares immutable files by hard links and never modifies the checkpoint, which may be removed
-	// afterwards. An incomplete checkpoint gives an error that matches platform.ErrCorrupt.
+	// afterwards. An incomplete checkpoint gives an error that matches platform.ErrCorrupt. So does damage to any byte
+	// of an immutable file that a later read could meet.
 	Restore(checkpointDirectory, directory string) (Database, error)
 	// Remove deletes the database in directory unless it is open. A missing directory is no error.
 	Remove(directory string) error

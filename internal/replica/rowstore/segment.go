@@ -49,7 +49,6 @@ type extent struct {
 // the file is damaged.
 type Segment struct {
 	name      string
-	sequence  uint64
 	file      platform.File
 	fileBytes int64
 	hashes    extent
@@ -58,7 +57,7 @@ type Segment struct {
 }
 
 func formatName(sequence uint64, fileHash xxh3.Uint128) string {
-	return fmt.Sprintf("%010d-%016x%016x%s", sequence, fileHash.Hi, fileHash.Lo, Extension)
+	return disk.FormatHashedName(fmt.Sprintf("%010d", sequence), fileHash, Extension)
 }
 
 // GetName returns the name of the file.
@@ -126,10 +125,7 @@ func (s *Segment) Verify() error {
 	if _, err := io.CopyBuffer(hasher, io.NewSectionReader(s.file, 0, s.fileBytes), buffer); err != nil {
 		return platform.ClassifyReadError(err)
 	}
-	if name := formatName(s.sequence, hasher.Sum128()); name != s.name {
-		return s.newCorruptionError("its content has the name %s", name)
-	}
-	return nil
+	return disk.CheckHashedName(s.name, hasher.Sum128())
 }
 
 func (s *Segment) newCorruptionError(format string, arguments ...any) error {

@@ -53,7 +53,7 @@ func (s *Store) Open(name string) (*Segment, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	segment := &Segment{name: name, sequence: sequence, file: file}
+	segment := &Segment{name: name, file: file}
 	if err := segment.readFooter(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}

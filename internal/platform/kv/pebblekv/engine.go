@@ -47,7 +47,11 @@ func (e *engine) Restore(checkpointDirectory, directory string) (kv.Database, er
 	if err := os.Mkdir(directory, directoryMode); err != nil {
 		return nil, err
 	}
-	if err := e.cloneFiles(checkpointDirectory, directory); err != nil {
+	err := e.cloneFiles(checkpointDirectory, directory)
+	if err == nil {
+		err = e.verifyTables(directory)
+	}
+	if err != nil {
 		err = fmt.Errorf("restore checkpoint %s: %w", checkpointDirectory, classifyOpenError(err))
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}

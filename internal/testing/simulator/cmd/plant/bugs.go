@@ -260,7 +260,7 @@ var bugs = []bug{
 	{"publish-unloadable-snapshot", "consensus/snapshot_create.go",
 		"previous, n.config.verifySnapshot)", "previous, nil)"},
 	{"offer-unloadable-checkpoint", "replica/checkpoint.go",
-		"err = c.loader.verifyCheckpoint(target.directory)", ""},
+		"err = c.loader.verifySnapshot(target.directory)", ""},
 	{"unchecked-replay", "replica/replay_check.go",
 		"if c.expected != c.latest {", "if false {"},
 	{"reserve-quarantined-key", "replica/engine/participant/request.go",
