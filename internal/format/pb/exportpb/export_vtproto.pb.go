@@ -1422,6 +1422,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.EarliestDeadline != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestDeadline))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.AncestorStartTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AncestorStartTime))
 		i--
@@ -3948,6 +3955,9 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.AncestorStartTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AncestorStartTime))
+	}
+	if m.EarliestDeadline != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarliestDeadline))
 	}
 	if len(m.MigrationSequences) > 0 {
 		l = 0
@@ -9408,6 +9418,25 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AncestorStartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestDeadline", wireType)
+			}
+			m.EarliestDeadline = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestDeadline |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17518,6 +17547,25 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AncestorStartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestDeadline", wireType)
+			}
+			m.EarliestDeadline = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestDeadline |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
