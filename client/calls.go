@@ -35,6 +35,25 @@ func runCall[Request, Response any](ctx context.Context, c *Client,
 	return response, nil
 }
 
+func callLeaderService[Service, Request, Response any](ctx context.Context, c *Client, group int,
+	newService rpc.ClientConstructor[Service],
+	method func(Service, context.Context, Request) (*Response, error), request Request) (*Response, error) {
+	return runCall(ctx, c, func(ctx context.Context, request Request) (*Response, error) {
+		return routing.CallLeader(ctx, c.router, group, 0, newService,
+			func(ctx context.Context, service Service) (*Response, error) {
+				return method(service, ctx, request)
+			})
+	}, request)
+}
+
+// callLeaderWithEffects is callLeaderService for a method with side effects.
+func callLeaderWithEffects[Service, Request, Response any](ctx context.Context, c *Client, group int, newService rpc.ClientConstructor[Service],
+	method func(Service, context.Context, Request) (*Response, error), request Request) (*Response, error) {
+	var attempts routing.WriteAttempts
+	response, err := callLeaderService(ctx, c, group, newService, routing.TrackAttempts(&attempts, method), request)
+	return response, convertWriteError(err, &attempts)
+}
+
 // callAllLeaders sends request to the leader of every group, and returns the responses by group.
 func callAllLeaders[Service, Request, Response any](ctx context.Context, c *Client, newService rpc.ClientConstructor[Service],
 	method func(Service, context.Context, Request) (Response, error), request Request) ([]Response, error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
@@ -29,6 +30,7 @@ func (c *Client) ExtendDeadlines(ctx context.Context, extensions ...DeadlineExte
 		}
 		messages[index], ids[index], indexes[index] = message, extension.TransactionID, index
 	}
+	var attempts routing.WriteAttempts
 	var mutex sync.Mutex // It guards the results.
 	c.visitHomes(ctx, ids, indexes, func(group int, indexes []int) (movedIndexes []int) {
 		for batch := range slices.Chunk(indexes, validation.MaxDeadlineExtensions) {
@@ -37,7 +39,7 @@ func (c *Client) ExtendDeadlines(ctx context.Context, extensions ...DeadlineExte
 				request.Extensions = append(request.Extensions, messages[index])
 			}
 			response, hasMoved, callErr := callHome(ctx, c, group, ids, batch, reprisev1connect.NewRequestServiceClient,
-				reprisev1connect.RequestServiceClient.ExtendDeadlines, request)
+				routing.TrackAttempts(&attempts, reprisev1connect.RequestServiceClient.ExtendDeadlines), request)
 			mutex.Lock()
 			endedIDs, err = append(endedIDs, response.GetEndedIds()...), cmp.Or(err, callErr)
 			mutex.Unlock()
@@ -50,5 +52,5 @@ func (c *Client) ExtendDeadlines(ctx context.Context, extensions ...DeadlineExte
 		return movedIndexes
 	})
 	slices.Sort(endedIDs)
-	return endedIDs, err
+	return endedIDs, convertWriteError(err, &attempts)
 }

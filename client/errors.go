@@ -6,6 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
 // Code classifies an Error. Each Code is itself an error, for use with errors.Is.
@@ -114,4 +115,22 @@ func convertError(ctx context.Context, err error) error {
 		return newError(decoded, cause)
 	}
 	return &Error{Code: ErrUnavailable, Message: "the call ended before its answer", cause: cause}
+}
+
+// convertWriteError returns the error of a call with side effects. A refusal says nothing about its earlier attempts.
+func convertWriteError(err error, attempts *routing.WriteAttempts) error {
+	if err != nil && attempts.MayHaveApplied() {
+		return newUnknownOutcomeError(err)
+	}
+	return err
+}
+
+// newUnknownOutcomeError keeps the text and the cause of lastErr, but not its Code.
+func newUnknownOutcomeError(lastErr error) error {
+	unknown := &Error{Code: ErrOutcomeUnknown, Message: lastErr.Error()}
+	if last, isError := lastErr.(*Error); isError {
+		unknown.Message, unknown.cause = last.Message, last.cause
+	}
+	unknown.Message = routing.UnknownOutcomePrefix + unknown.Message
+	return unknown
 }

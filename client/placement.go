@@ -32,7 +32,7 @@ func (c *Client) GetPlacement(ctx context.Context) (*reprisev1.Placement, error)
 
 // ChangePlacement sets the target towards which shards move, or pauses the moves. It needs the scope administer.
 func (c *Client) ChangePlacement(ctx context.Context, request *reprisev1.ChangePlacementRequest) (*reprisev1.Placement, error) {
-	return callLeaderService(ctx, c, 0, reprisev1connect.NewPlacementServiceClient, placementService.ChangePlacement, request)
+	return callLeaderWithEffects(ctx, c, 0, reprisev1connect.NewPlacementServiceClient, placementService.ChangePlacement, request)
 }
 
 // MeasureShardLoad returns the writes per second of each shard during the next interval. It needs the scope inspect.

@@ -11,7 +11,7 @@ import (
 )
 
 // ListQuarantine returns the counters and map entries whose values an earlier release may have destroyed, and the
-// transactions that may have read them. It needs the scope admin, and a connection to each leader.
+// transactions that may have read them. It needs the scope inspect, and a connection to each leader.
 func (c *Client) ListQuarantine(ctx context.Context) (items []*reprisev1.QuarantinedItem, err error) {
 	isListed := map[[4]string]bool{}
 	err = scanGroups(ctx, c, reprisev1connect.NewQuarantineServiceClient,
@@ -32,7 +32,7 @@ func (c *Client) ListQuarantine(ctx context.Context) (items []*reprisev1.Quarant
 }
 
 // EndQuarantine sets the value of a quarantined key, or lets a quarantined transaction continue. It fails with ErrNotFound
-// if that is not quarantined, as after an earlier attempt whose answer was lost.
+// if that is not quarantined, as when it repeats a call that has failed with ErrOutcomeUnknown.
 func (c *Client) EndQuarantine(ctx context.Context, request *reprisev1.EndQuarantineRequest) error {
 	release, refusal := validation.ParseQuarantineRelease(request)
 	if refusal != nil {
@@ -44,11 +44,13 @@ func (c *Client) EndQuarantine(ctx context.Context, request *reprisev1.EndQuaran
 		}
 		return shardMap.GetHome(release.TransactionId)
 	}
+	var attempts routing.WriteAttempts
+	endQuarantine := routing.TrackAttempts(&attempts, reprisev1connect.QuarantineServiceClient.EndQuarantine)
 	_, err := runCall(ctx, c, func(ctx context.Context, request *reprisev1.EndQuarantineRequest) (*reprisev1.EndQuarantineResponse, error) {
 		return routing.CallOwner(ctx, c.router, getGroup, reprisev1connect.NewQuarantineServiceClient,
 			func(ctx context.Context, service reprisev1connect.QuarantineServiceClient) (*reprisev1.EndQuarantineResponse, error) {
-				return service.EndQuarantine(ctx, request)
+				return endQuarantine(service, ctx, request)
 			})
 	}, request)
-	return err
+	return convertWriteError(err, &attempts)
 }

@@ -13,9 +13,12 @@ import (
 const registryTimeout = 30 * time.Second
 
 // PutRegistryEntries writes to the cluster registry, which holds the revocations of tokens. It is safe to
-// repeat. After an error the entries may be in effect on some nodes, and then spread to the others.
+// repeat. After ErrOutcomeUnknown the entries may be in effect on some nodes, and then spread to the others.
 func (c *Client) PutRegistryEntries(ctx context.Context, entries ...*reprisev1.RegistryEntry) (*reprisev1.PutEntriesResponse, error) {
-	return callRegistry(ctx, c, reprisev1connect.RegistryServiceClient.PutEntries, &reprisev1.PutEntriesRequest{Entries: entries})
+	var attempts routing.WriteAttempts
+	response, err := callRegistry(ctx, c, routing.TrackAttempts(&attempts, reprisev1connect.RegistryServiceClient.PutEntries),
+		&reprisev1.PutEntriesRequest{Entries: entries})
+	return response, convertWriteError(err, &attempts)
 }
 
 // ListRegistryEntries returns the entries of the cluster registry whose names start with prefix.

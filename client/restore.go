@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/admin/reconcile"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
 const restorePollInterval = 200 * time.Millisecond
@@ -95,7 +96,10 @@ func (c restoredCluster) ListHeldRequests(ctx context.Context) (requests []*repr
 func (c restoredCluster) ResolveRequests(ctx context.Context, messages []*reprisev1.Resolution) error {
 	resolutions := make([]Resolution, len(messages))
 	for index, m := range messages {
-		resolutions[index] = Resolution{TransactionID: m.TransactionId, Key: m.Key, Action: ResolutionAction(m.Action), Reply: m.Reply, HTTPStatus: int(m.HttpStatus)}
+		resolutions[index] = Resolution{
+			TransactionID: m.TransactionId, Key: m.Key, Attempt: m.Attempt, Action: ResolutionAction(m.Action),
+			Reply: m.Reply, HTTPStatus: int(m.HttpStatus), Headers: m.Headers,
+		}
 	}
 	for index, err := range c.ResolveAll(ctx, resolutions) {
 		// A request that has ended since it was listed no longer needs to be sent.
@@ -125,12 +129,13 @@ func (c restoredCluster) FindSourceRequests(ctx context.Context, keys []string) 
 }
 
 func (c restoredCluster) UpdateGroups(ctx context.Context, update *reprisev1.UpdateRestoreRequest) error {
-	_, err := callAllLeaders(ctx, c.Client, reprisev1connect.NewRestoreServiceClient, restoreService.UpdateRestore, update)
-	return err
+	var attempts routing.WriteAttempts
+	_, err := callAllLeaders(ctx, c.Client, reprisev1connect.NewRestoreServiceClient, routing.TrackAttempts(&attempts, restoreService.UpdateRestore), update)
+	return convertWriteError(err, &attempts)
 }
 
 func (c restoredCluster) ResumeTimers(ctx context.Context) error {
-	_, err := callLeaderService(ctx, c.Client, 0, reprisev1connect.NewRestoreServiceClient, restoreService.UpdateRestore,
+	_, err := callLeaderWithEffects(ctx, c.Client, 0, reprisev1connect.NewRestoreServiceClient, restoreService.UpdateRestore,
 		&reprisev1.UpdateRestoreRequest{ResumesTimers: true})
 	return err
 }

@@ -22,8 +22,8 @@ type UnresolvedRequest struct {
 	// Cause describes the reply.
 	Cause string
 
-	cluster       *Cluster
-	transactionID string
+	cluster                *Cluster
+	transactionID, attempt string
 }
 
 // ListUnresolvedRequests returns the requests of the transaction that "reprise tx requests" would list.
@@ -40,7 +40,7 @@ func (x *Transaction) ListUnresolvedRequests() (requests []UnresolvedRequest) {
 			requests = append(requests, UnresolvedRequest{
 				Endpoint: pending.Endpoint, Key: state.GetIdempotencyKey(t, pending),
 				Method: chosen.GetMethod(), Path: chosen.Path, Body: string(chosen.Body),
-				Cause: pending.Fetch.Hold.GetDetail(), cluster: x.cluster, transactionID: x.id,
+				Cause: pending.Fetch.Hold.GetDetail(), cluster: x.cluster, transactionID: x.id, attempt: state.GetAttemptID(t, pending),
 			})
 		}
 	}
@@ -87,7 +87,7 @@ func (r UnresolvedRequest) applyResolution(resolution *enginepb.FetchResolution)
 	c, home := r.cluster, r.cluster.getHome(r.transactionID)
 	c.t.Helper()
 	c.resolutionCount++
-	resolution.TransactionId, resolution.IdempotencyKey, resolution.CallId = r.transactionID, r.Key, c.resolutionCount
+	resolution.TransactionId, resolution.IdempotencyKey, resolution.Attempt, resolution.CallId = r.transactionID, r.Key, r.attempt, c.resolutionCount
 	if check := home.state.NewResolutionCheck(resolution); check.Task != nil {
 		if fault := c.checkReply(check); fault != "" {
 			c.t.Fatalf("reprisetest: transaction %q: %s", r.transactionID, fault)

@@ -1168,7 +1168,9 @@ type FetchProgress struct {
 	// An attempt with effects has ended, and the service may have processed it.
 	MayBeProcessed bool `protobuf:"varint,9,opt,name=may_be_processed,json=mayBeProcessed,proto3" json:"may_be_processed,omitempty"`
 	// If not empty, no attempt starts until an operator resolves the request.
-	HoldCause     string `protobuf:"bytes,10,opt,name=hold_cause,json=holdCause,proto3" json:"hold_cause,omitempty"`
+	HoldCause string `protobuf:"bytes,10,opt,name=hold_cause,json=holdCause,proto3" json:"hold_cause,omitempty"`
+	// As in UnresolvedRequest.
+	Attempt       string `protobuf:"bytes,11,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,6 +1271,13 @@ func (x *FetchProgress) GetMayBeProcessed() bool {
 func (x *FetchProgress) GetHoldCause() string {
 	if x != nil {
 		return x.HoldCause
+	}
+	return ""
+}
+
+func (x *FetchProgress) GetAttempt() string {
+	if x != nil {
+		return x.Attempt
 	}
 	return ""
 }
@@ -2572,7 +2581,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x122\n" +
 	"\x12rejected_operation\x18\x06 \x01(\rH\x00R\x11rejectedOperation\x88\x01\x01\x12&\n" +
 	"\x0fhas_default_ttl\x18\a \x01(\bR\rhasDefaultTtlB\x15\n" +
-	"\x13_rejected_operation\"\x82\x03\n" +
+	"\x13_rejected_operation\"\x9c\x03\n" +
 	"\rFetchProgress\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\tR\x04body\x120\n" +
@@ -2586,7 +2595,8 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x10may_be_processed\x18\t \x01(\bR\x0emayBeProcessed\x12\x1d\n" +
 	"\n" +
 	"hold_cause\x18\n" +
-	" \x01(\tR\tholdCause\"\xaa\x02\n" +
+	" \x01(\tR\tholdCause\x12\x18\n" +
+	"\aattempt\x18\v \x01(\tR\aattempt\"\xaa\x02\n" +
 	"\x0eRecordedChoice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +

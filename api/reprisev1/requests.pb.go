@@ -149,8 +149,11 @@ type UnresolvedRequest struct {
 	HasHeldId bool `protobuf:"varint,12,opt,name=has_held_id,json=hasHeldId,proto3" json:"has_held_id,omitempty"`
 	// A source cluster that has run until this time has reached a deadline of the transaction. It is zero without a deadline.
 	ExpiryTimeMicros int64 `protobuf:"varint,16,opt,name=expiry_time_micros,json=expiryTimeMicros,proto3" json:"expiry_time_micros,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It tells the sendings under one key apart: it changes after "send", with the program's retry after "failed", and in a
+	// restore, but not with automatic retries.
+	Attempt       string `protobuf:"bytes,17,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UnresolvedRequest) Reset() {
@@ -295,10 +298,17 @@ func (x *UnresolvedRequest) GetExpiryTimeMicros() int64 {
 	return 0
 }
 
+func (x *UnresolvedRequest) GetAttempt() string {
+	if x != nil {
+		return x.Attempt
+	}
+	return ""
+}
+
 type ResolveRequestsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Resolutions []*Resolution          `protobuf:"bytes,1,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
-	// A random number that is the same in each repetition of the call, so that "send" takes effect once. It is not zero.
+	// A random number that is the same in each repetition of the call, and identifies its resolutions without an attempt. It is not zero.
 	CallId        uint64 `protobuf:"varint,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -359,7 +369,9 @@ type Resolution struct {
 	// Zero, 2xx for "reply", or a final 4xx for "reply" or "failed".
 	HttpStatus uint32 `protobuf:"varint,5,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
 	// The headers of the reply, for a program that reads them.
-	Headers       map[string]string `protobuf:"bytes,6,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Headers map[string]string `protobuf:"bytes,6,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// UnresolvedRequest.attempt. Without it, "send" and "failed" without a status apply only to the first attempt of the key.
+	Attempt       string `protobuf:"bytes,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +446,13 @@ func (x *Resolution) GetHeaders() map[string]string {
 		return x.Headers
 	}
 	return nil
+}
+
+func (x *Resolution) GetAttempt() string {
+	if x != nil {
+		return x.Attempt
+	}
+	return ""
 }
 
 type ResolveRequestsResponse struct {
@@ -687,7 +706,7 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"s\n" +
 	"\x1eListUnresolvedRequestsResponse\x129\n" +
 	"\brequests\x18\x01 \x03(\v2\x1d.reprise.v1.UnresolvedRequestR\brequests\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xe4\x04\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xfe\x04\n" +
 	"\x11UnresolvedRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x10\n" +
@@ -706,13 +725,14 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	" \x01(\x03R\x13firstSendTimeMicros\x12\x1e\n" +
 	"\vis_in_doubt\x18\v \x01(\bR\tisInDoubt\x12\x1e\n" +
 	"\vhas_held_id\x18\f \x01(\bR\thasHeldId\x12,\n" +
-	"\x12expiry_time_micros\x18\x10 \x01(\x03R\x10expiryTimeMicros\x1a:\n" +
+	"\x12expiry_time_micros\x18\x10 \x01(\x03R\x10expiryTimeMicros\x12\x18\n" +
+	"\aattempt\x18\x11 \x01(\tR\aattempt\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
 	"\x16ResolveRequestsRequest\x128\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x16.reprise.v1.ResolutionR\vresolutions\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\x04R\x06callId\"\x8f\x02\n" +
+	"\acall_id\x18\x02 \x01(\x04R\x06callId\"\xa9\x02\n" +
 	"\n" +
 	"Resolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x10\n" +
@@ -721,7 +741,8 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x05reply\x18\x04 \x01(\fR\x05reply\x12\x1f\n" +
 	"\vhttp_status\x18\x05 \x01(\rR\n" +
 	"httpStatus\x12=\n" +
-	"\aheaders\x18\x06 \x03(\v2#.reprise.v1.Resolution.HeadersEntryR\aheaders\x1a:\n" +
+	"\aheaders\x18\x06 \x03(\v2#.reprise.v1.Resolution.HeadersEntryR\aheaders\x12\x18\n" +
+	"\aattempt\x18\a \x01(\tR\aattempt\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Q\n" +

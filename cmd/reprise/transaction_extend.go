@@ -90,6 +90,10 @@ func (x *deadlineExtender) extendAll(command *cobra.Command, cluster *client.Cli
 		}
 	}
 	progress.stopWatching()
+	if err != nil && x.addedDuration > 0 && !x.isDryRun && (x.ExtendedCount > 0 || errors.Is(err, client.ErrOutcomeUnknown)) {
+		// The exit status must not ask for a repetition.
+		err = commandFailure{fmt.Errorf("some deadlines may have moved, and --by would move them again; continue with --until: %w", err), 1}
+	}
 	return cmp.Or(err, x.printCounts(command.OutOrStdout(), flags.printsJSON))
 }
 

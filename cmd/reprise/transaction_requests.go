@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +39,7 @@ func newRequestsCommand(flags *clusterFlags) *cobra.Command {
 
 // resolveFlags are those of "tx resolve".
 type resolveFlags struct {
-	path, key                     string
+	path, key, attempt            string
 	reply                         valueFlags
 	headers                       []string
 	status                        uint16
@@ -68,19 +69,21 @@ func newResolveCommand(flags *clusterFlags) *cobra.Command {
 	command.Flags().BoolVar(&f.isFailed, "failed", false, "the request had no effect; the program gets ErrFetchFailed")
 	command.Flags().BoolVar(&f.isUnknown, "unknown", false, "the program gets ErrOutcomeUnknown")
 	command.Flags().BoolVar(&f.isResent, "send", false, "the request had no effect; send it again")
-	command.Flags().StringVar(&f.key, "key", "", "the request's idempotency `KEY` (default: that of the only waiting request)")
+	command.Flags().StringVar(&f.key, "key", "", "the request's idempotency `KEY`; optional for the only waiting request of a transaction without earlier resolutions")
+	command.Flags().StringVar(&f.attempt, "attempt", "", "the `ID` of the attempt, from 'tx requests'; --failed and --send need it after either was used on the key")
 	command.Flags().StringVar(&f.path, "file", "", `read lines of 'tx requests' with "action", "reply" and "status" from `+"`FILE`, or from standard input for -")
 	actions := []string{"file", "reply", "reply-file", "failed", "unknown", "send"}
 	command.MarkFlagsOneRequired(actions...)
 	command.MarkFlagsMutuallyExclusive(actions...)
 	command.MarkFlagsMutuallyExclusive("file", "key")
+	command.MarkFlagsMutuallyExclusive("file", "attempt")
 	command.MarkFlagsMutuallyExclusive("file", "status")
 	command.MarkFlagsMutuallyExclusive("file", "header")
 	return command
 }
 
 func (f *resolveFlags) resolveRequest(flags *clusterFlags, command *cobra.Command, id string) error {
-	resolution := client.Resolution{TransactionID: id, Key: f.key, HTTPStatus: int(f.status), Headers: map[string]string{}}
+	resolution := client.Resolution{TransactionID: id, Key: f.key, Attempt: f.attempt, HTTPStatus: int(f.status), Headers: map[string]string{}}
 	for _, line := range f.headers {
 		if !addHeader(resolution.Headers, line) {
 			return errors.New("--header is not of the form NAME:VALUE")
@@ -105,13 +108,16 @@ func (f *resolveFlags) resolveRequest(flags *clusterFlags, command *cobra.Comman
 		if err == nil {
 			err = cluster.Resolve(ctx, resolution)
 		}
-		if err != nil {
+		if errors.Is(err, client.ErrOutcomeUnknown) && f.key == "" {
+			return fmt.Errorf("%w; repeat it with --key %s", err, resolution.Key)
+		} else if err != nil {
 			return err
 		}
 		return printResolvedCount(command, flags, 1, 1)
 	})
 }
 
+// findOnlyRequestKey refuses after any resolution, because the command may be a repetition of that one.
 func findOnlyRequestKey(ctx context.Context, cluster *client.Client, id string) (string, error) {
 	description, err := cluster.DescribeTransaction(ctx, id)
 	if err != nil {
@@ -121,6 +127,12 @@ func findOnlyRequestKey(ctx context.Context, cluster *client.Client, id string) 
 	for _, wait := range description.Waits {
 		if wait.Fetch != nil {
 			keys = append(keys, wait.Fetch.IdempotencyKey)
+		}
+	}
+	for _, earlier := range slices.Backward(description.Interventions) {
+		if earlier.IdempotencyKey != "" {
+			return "", fmt.Errorf("transaction %q has had %s for the key %s; to answer a later request, pass --key with one of those in 'reprise tx describe'",
+				id, earlier.Action, earlier.IdempotencyKey)
 		}
 	}
 	switch len(keys) {

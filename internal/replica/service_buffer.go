@@ -15,11 +15,10 @@ func (i *Inspector) ScanMessages(firstSequence uint64, maxCount, maxBytes int, d
 
 // DeleteMessages calls done once the buffered messages with the given sequences are deleted.
 func (i *Inspector) DeleteMessages(sequences []uint64, done func(struct{}, *request.Error)) {
-	// The deletion is idempotent, so the caller may repeat it at the next leader.
-	confirm := holdAnswer(i.leadership, request.NotLeader, done)
+	confirm := holdAnswer(i.leadership, request.OutcomeUnknown, done)
 	i.leadership.leader.DeleteMessages(slices.Clone(sequences), func(isApplied bool) {
 		if !isApplied {
-			done(struct{}{}, leader.NewUnconfirmedError(request.NotLeader, i.self))
+			done(struct{}{}, leader.NewUnconfirmedError(request.OutcomeUnknown, i.self))
 			return
 		}
 		i.logger.Info("an operator has deleted buffered messages", "count", len(sequences))

@@ -17,18 +17,17 @@ func (s *TransactionService) ExtendDeadlines(changes []*enginepb.DeadlineChange,
 		done(nil, err)
 		return
 	}
-	// The changes are idempotent, so the caller may repeat them at the next leader.
-	answer := holdAnswer(s.leadership, request.NotLeader, done)
+	answer := holdAnswer(s.leadership, request.OutcomeUnknown, done)
 	s.leadership.leader.ExtendDeadlines(changes, func(isApplied bool) {
 		if !isApplied || !s.leadership.isServing() {
-			done(nil, leader.NewUnconfirmedError(request.NotLeader, s.self))
+			done(nil, leader.NewUnconfirmedError(request.OutcomeUnknown, s.self))
 			return
 		}
 		answer(listEndedIDs(s.machine, changes))
 	})
 }
 
-// listEndedIDs follows the entry of changes. It returns a redirect if a move has made one of them void.
+// listEndedIDs follows the entry of changes. It returns a retryable error if one of them was void for an open transaction.
 func listEndedIDs(machine *stateMachine, changes []*enginepb.DeadlineChange) (ids []string, _ *request.Error) {
 	state := machine.state
 	for _, change := range changes {
@@ -37,8 +36,9 @@ func listEndedIDs(machine *stateMachine, changes []*enginepb.DeadlineChange) (id
 		}
 		if number, isOpen := state.FindTransactionNumber(change.TransactionId); !isOpen || state.FindTransaction(number).Phase == enginepb.Phase_PHASE_ABORTING {
 			ids = append(ids, change.TransactionId)
-		} else if state.HasSeenMove() && state.ExtendsDeadline(state.FindTransaction(number), change.Deadline) {
-			return nil, request.NewRedirect(state.GetShardMap().GetEpoch(), "transaction %q is part of a move of shards", change.TransactionId)
+		} else if state.ExtendsDeadline(state.FindTransaction(number), change.Deadline) {
+			// Other changes of the entry may have applied.
+			return nil, request.NewError(request.OutcomeUnknown, "transaction %q has started or moved during the call; repeat it", change.TransactionId)
 		}
 	}
 	return ids, nil

@@ -102,7 +102,9 @@ func (i *Inspector) CopyHome(id string, done func(*HomeCopy, *request.Error)) {
 		home.Fetches = map[uint32]fetches.Progress{}
 		for _, pending := range t.Pending {
 			if engine.IsFetch(pending) {
-				home.Fetches[pending.Id] = fetches.Progress{IdempotencyKey: i.machine.state.GetIdempotencyKey(t, pending)}
+				home.Fetches[pending.Id] = fetches.Progress{
+					IdempotencyKey: i.machine.state.GetIdempotencyKey(t, pending), Attempt: i.machine.state.GetAttemptID(t, pending),
+				}
 			}
 		}
 		serving.InspectScheduler(home.addProgress, func() { done(home, nil) })
@@ -133,7 +135,7 @@ func (home *HomeCopy) addProgress(scheduler leader.Inspector) {
 		if engine.IsFetch(operation) {
 			key := stateview.FetchKey{Transaction: number, Operation: operation.Id}
 			progress := scheduler.GetFetchProgress(key)
-			progress.IdempotencyKey = home.Fetches[operation.Id].IdempotencyKey
+			progress.IdempotencyKey, progress.Attempt = home.Fetches[operation.Id].IdempotencyKey, home.Fetches[operation.Id].Attempt
 			home.Fetches[operation.Id] = progress
 		}
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
@@ -62,6 +64,11 @@ func (c Coordinator) DeleteMessages(ctx context.Context, request *reprisev1.Dele
 	if err := validation.CheckMessageDeletion(request, c.Router.RefreshShardMap(ctx).GetGroupCount()); err != nil {
 		return nil, err
 	}
-	return callGroupService(ctx, c, int(request.Group), requiredGroupTimeout, reprisev1connect.NewGroupBufferServiceClient,
-		reprisev1connect.GroupBufferServiceClient.DeleteMessages, request)
+	var attempts routing.WriteAttempts
+	response, err := callGroupService(ctx, c, int(request.Group), requiredGroupTimeout, reprisev1connect.NewGroupBufferServiceClient,
+		routing.TrackAttempts(&attempts, reprisev1connect.GroupBufferServiceClient.DeleteMessages), request)
+	if err != nil && attempts.MayHaveApplied() {
+		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "%s%v", routing.UnknownOutcomePrefix, err)
+	}
+	return response, err
 }

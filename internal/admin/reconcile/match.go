@@ -125,7 +125,9 @@ func matchRequests(list []*listedRequest, held []*reprisev1.UnresolvedRequest, r
 }
 
 func (r *listedRequest) newReply(held *reprisev1.UnresolvedRequest) *reprisev1.Resolution {
-	resolution := &reprisev1.Resolution{TransactionId: held.TransactionId, Key: held.Key, Action: "reply", HttpStatus: r.Status, Headers: r.ReplyHeaders}
+	resolution := &reprisev1.Resolution{
+		TransactionId: held.TransactionId, Key: held.Key, Attempt: held.Attempt, Action: "reply", HttpStatus: r.Status, Headers: r.ReplyHeaders,
+	}
 	if string(r.Reply) != "null" {
 		resolution.Reply = r.Reply
 	}

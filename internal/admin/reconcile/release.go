@@ -213,7 +213,7 @@ func (r *release) sendRequests(ctx context.Context) error {
 		if request.IsInDoubt || request.HasHeldId || hasExpired {
 			return false
 		}
-		resolutions = append(resolutions, &reprisev1.Resolution{TransactionId: request.TransactionId, Key: request.Key, Action: "send"})
+		resolutions = append(resolutions, &reprisev1.Resolution{TransactionId: request.TransactionId, Key: request.Key, Attempt: request.Attempt, Action: "send"})
 		return true
 	})
 	return r.resolveRequests(ctx, resolutions, &r.SentCount)

@@ -16,6 +16,7 @@ import (
 type Line struct {
 	Transaction  string            `json:"transaction"`
 	Key          string            `json:"key"`
+	Attempt      string            `json:"attempt,omitempty"`
 	Action       string            `json:"action,omitempty"`
 	Reply        json.RawMessage   `json:"reply,omitempty"`
 	Status       uint16            `json:"status,omitempty"`
@@ -44,7 +45,7 @@ type Line struct {
 // NewLine returns the line that lists request.
 func NewLine(request client.UnresolvedRequest) Line {
 	return Line{
-		Transaction: request.TransactionID, Key: request.Key, Endpoint: request.Endpoint,
+		Transaction: request.TransactionID, Key: request.Key, Attempt: request.Attempt, Endpoint: request.Endpoint,
 		Method: request.Method, Path: request.Path, Headers: request.Headers, Body: request.Body,
 		Operation: request.Operation, FirstSendTime: request.FirstSendTime.UTC(), IsHeld: request.IsHeld, Cause: request.Cause,
 		IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore, IsInDoubt: request.IsInDoubt, HasHeldID: request.HasHeldID,
@@ -55,7 +56,7 @@ func NewLine(request client.UnresolvedRequest) Line {
 // ToResolution returns the answer in l.
 func (l Line) ToResolution() client.Resolution {
 	return client.Resolution{
-		TransactionID: l.Transaction, Key: l.Key, Action: client.ResolutionAction(strings.ToLower(l.Action)),
+		TransactionID: l.Transaction, Key: l.Key, Attempt: l.Attempt, Action: client.ResolutionAction(strings.ToLower(l.Action)),
 		Reply: l.Reply, HTTPStatus: int(l.Status), Headers: l.ReplyHeaders,
 	}
 }

@@ -55,7 +55,7 @@ func (r *Registry) ListEntries(ctx context.Context, request *reprisev1.ListEntri
 	return &reprisev1.ListEntriesResponse{Entries: r.Store.ListEntries(request.Prefix)}, nil
 }
 
-// PutEntries sends entries to every node. After UNAVAILABLE they are in effect on the nodes that were
+// PutEntries sends entries to every node. After OUTCOME_UNKNOWN they are in effect on the nodes that were
 // reached, and spread from there.
 func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntriesRequest) (*reprisev1.PutEntriesResponse, error) {
 	if err := r.checkEntries(request.Entries); err != nil {
@@ -104,7 +104,7 @@ func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntries
 			}
 		}
 		if storedCount < platform.Majority && slices.Contains(r.listQuorumGroups(), group) {
-			return nil, rpc.EncodeError(reprisev1.NewError(rpc.Unavailable,
+			return nil, rpc.EncodeError(reprisev1.NewError(rpc.OutcomeUnknown,
 				"only %d nodes of group %d stored the change, expected %d; it is in effect on the nodes that were reached; repeat the call",
 				storedCount, group, platform.Majority))
 		}

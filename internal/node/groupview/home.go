@@ -240,7 +240,8 @@ func addFetch(wait *reprisev1.TransactionWait, pending *enginepb.PendingOperatio
 		Endpoint: pending.Endpoint, Body: toValidText(httprequest.Format(pending.Body)),
 		FailedAttemptCount: failure.AttemptCount, LastError: failure.Detail, LastErrorTimeMicros: failure.Time,
 		InFlightCount: uint32(progress.InFlightCount), QueuedCount: uint32(progress.QueuedCount),
-		IdempotencyKey: progress.IdempotencyKey, MayBeProcessed: pending.Fetch.GetMayBeProcessed(), HoldCause: pending.Fetch.GetHold().GetDetail(),
+		IdempotencyKey: progress.IdempotencyKey, Attempt: progress.Attempt,
+		MayBeProcessed: pending.Fetch.GetMayBeProcessed(), HoldCause: pending.Fetch.GetHold().GetDetail(),
 	}
 	if failure.HTTPStatus != 0 {
 		fetch.LastError = fmt.Sprint("HTTP status ", failure.HTTPStatus)
@@ -251,7 +252,7 @@ func addFetch(wait *reprisev1.TransactionWait, pending *enginepb.PendingOperatio
 		wait.Description += ", with the key " + fetch.IdempotencyKey
 	}
 	if fetch.MayBeProcessed {
-		wait.Description += "; it may have been processed"
+		wait.Description += "; it may have been processed in the attempt " + fetch.Attempt
 	}
 	if pending.Fetch.GetHold() != nil {
 		wait.Description += ", and waits for 'reprise tx resolve': " + fetch.HoldCause

@@ -23,7 +23,7 @@ func ConvertUnresolvedPage(page engine.UnresolvedPage) *reprisev1.ListUnresolved
 		pending, hold := unresolved.Pending, unresolved.Pending.Fetch.Hold
 		chosen := httprequest.Decode(pending.Body)
 		response.Requests = append(response.Requests, &reprisev1.UnresolvedRequest{
-			TransactionId: unresolved.TransactionID, Operation: pending.Id, Key: unresolved.IdempotencyKey,
+			TransactionId: unresolved.TransactionID, Operation: pending.Id, Key: unresolved.IdempotencyKey, Attempt: unresolved.Attempt,
 			Endpoint: pending.Endpoint, Body: signing.FormatBody(chosen.Body), IsHeld: hold != nil, Cause: hold.GetDetail(),
 			IsInFlight: pending.Claimed, IsFromRestore: hold.GetIsFromRestore(), FirstSendTimeMicros: pending.Fetch.FirstSendTime,
 			IsInDoubt: unresolved.IsInDoubt, HasHeldId: unresolved.HasHeldID, ExpiryTimeMicros: unresolved.ExpiryTime,

@@ -306,6 +306,11 @@ func (s *State) NewReplyCheck(number uint64, operation uint32, httpStatus int, b
 	return s.home.NewReplyCheck(number, operation, httpStatus, body)
 }
 
+// GetAttemptID is [home.State.GetAttemptID].
+func (s *State) GetAttemptID(t *home.Transaction, pending *enginepb.PendingOperation) string {
+	return s.home.GetAttemptID(t, pending)
+}
+
 // NewResolutionCheck is [home.State.NewResolutionCheck].
 func (s *State) NewResolutionCheck(resolution *enginepb.FetchResolution) home.ReplyCheck {
 	return s.home.NewResolutionCheck(resolution)

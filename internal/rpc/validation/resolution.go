@@ -2,11 +2,14 @@ package validation
 
 import (
 	"cmp"
+	"encoding/hex"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/httprequest"
@@ -14,6 +17,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
 // MaxResolutionBytes and MaxResolutionCount limit the size and the items of one call, which share a log entry.
@@ -37,7 +41,7 @@ func ParseResolution(resolution *reprisev1.Resolution) (*enginepb.FetchResolutio
 	}
 	err := cmp.Or(checkRequiredText("transaction", resolution.TransactionId, limits.MaxIDBytes),
 		checkRequiredText("key", resolution.Key, limits.MaxIDBytes), checkCount("reply", len(reply), "bytes", limits.MaxPayloadBytes),
-		checkReplyHeaders(resolution.Headers))
+		checkAttempt(resolution.Attempt), checkReplyHeaders(resolution.Headers))
 	switch {
 	case err != nil:
 		return nil, err
@@ -55,9 +59,17 @@ func ParseResolution(resolution *reprisev1.Resolution) (*enginepb.FetchResolutio
 		return nil, NewError("reply", "it is not JSON in UTF-8 with unique member names")
 	}
 	return &enginepb.FetchResolution{
-		TransactionId: resolution.TransactionId, IdempotencyKey: resolution.Key, Action: resolutionActions[action],
+		TransactionId: resolution.TransactionId, IdempotencyKey: resolution.Key, Attempt: strings.ToLower(resolution.Attempt), Action: resolutionActions[action],
 		Reply: reply, HttpStatus: uint32(status), Headers: httprequest.NewHeaders(resolution.Headers),
 	}, nil
+}
+
+func checkAttempt(attempt string) *reprisev1.Error {
+	const digitCount = 16
+	if _, err := hex.DecodeString(attempt); attempt != "" && (err != nil || len(attempt) != digitCount) {
+		return NewError("attempt", "%q is not %d hexadecimal digits", payload.Abbreviate(attempt), digitCount)
+	}
+	return nil
 }
 
 func checkReplyHeaders(headers map[string]string) *reprisev1.Error {
@@ -83,15 +95,18 @@ func ParseResolutions(request *reprisev1.ResolveRequestsRequest, operator string
 		if err != nil {
 			return nil, err
 		}
-		command.Operator, command.CallId = operator, DeriveResolutionID(request.CallId, len(commands))
+		command.CallId, command.Operator = deriveResolutionID(request.CallId, command), operator
 		commands, byteCount = append(commands, command), byteCount+resolution.SizeVT()
 	}
 	return commands, cmp.Or(checkCount("resolutions", len(commands), "items", MaxResolutionCount),
 		checkCount("resolutions", byteCount, "bytes", MaxResolutionBytes))
 }
 
-// DeriveResolutionID returns the ID under which the log and the record have the resolution at index of a call.
-func DeriveResolutionID(callID uint64, index int) uint64 {
-	const multiplier = 0x9e3779b97f4a7c15 // It separates the IDs of consecutive call IDs.
-	return max(1, callID+uint64(index)*multiplier)
+// deriveResolutionID returns the ID under which the log and the record have command, a result of ParseResolution. Equal
+// answers to a named attempt have one ID in all calls.
+func deriveResolutionID(callID uint64, command *enginepb.FetchResolution) uint64 {
+	if command.Attempt != "" {
+		callID = 0
+	}
+	return max(1, xxh3.HashSeed(wire.Encode(command), callID))
 }

@@ -51,7 +51,7 @@ func (w *workload) scheduleReconciliations(duration time.Duration) {
 }
 
 func (w *workload) drawResolution(request *reprisev1.UnresolvedRequest) *enginepb.FetchResolution {
-	resolution := &enginepb.FetchResolution{TransactionId: request.TransactionId, IdempotencyKey: request.Key, Action: drawElement(w.random,
+	resolution := &enginepb.FetchResolution{TransactionId: request.TransactionId, IdempotencyKey: request.Key, Attempt: request.Attempt, Action: drawElement(w.random,
 		enginepb.ResolutionAction_RESOLUTION_ACTION_REPLY, enginepb.ResolutionAction_RESOLUTION_ACTION_FAIL,
 		enginepb.ResolutionAction_RESOLUTION_ACTION_UNKNOWN, enginepb.ResolutionAction_RESOLUTION_ACTION_SEND)}
 	if resolution.Action == enginepb.ResolutionAction_RESOLUTION_ACTION_REPLY {

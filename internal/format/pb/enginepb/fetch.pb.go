@@ -486,7 +486,9 @@ type FetchResolution struct {
 	// It is the same in each repetition of a call, and not zero.
 	CallId uint64 `protobuf:"fixed64,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// The headers of reply, as lines of the form "Name: value".
-	Headers       []string `protobuf:"bytes,8,rep,name=headers,proto3" json:"headers,omitempty"`
+	Headers []string `protobuf:"bytes,8,rep,name=headers,proto3" json:"headers,omitempty"`
+	// As in reprise.v1.Resolution.
+	Attempt       string `protobuf:"bytes,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +579,13 @@ func (x *FetchResolution) GetHeaders() []string {
 	return nil
 }
 
+func (x *FetchResolution) GetAttempt() string {
+	if x != nil {
+		return x.Attempt
+	}
+	return ""
+}
+
 var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
@@ -625,7 +634,7 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"httpStatus\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12&\n" +
 	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\x12%\n" +
-	"\x0edeadline_delay\x18\x04 \x01(\x03R\rdeadlineDelay\"\xa4\x02\n" +
+	"\x0edeadline_delay\x18\x04 \x01(\x03R\rdeadlineDelay\"\xbe\x02\n" +
 	"\x0fFetchResolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12;\n" +
@@ -635,7 +644,8 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"httpStatus\x12\x1a\n" +
 	"\boperator\x18\x05 \x01(\tR\boperator\x12\x17\n" +
 	"\acall_id\x18\a \x01(\x06R\x06callId\x12\x18\n" +
-	"\aheaders\x18\b \x03(\tR\aheaders*\xa9\x01\n" +
+	"\aheaders\x18\b \x03(\tR\aheaders\x12\x18\n" +
+	"\aattempt\x18\t \x01(\tR\aattempt*\xa9\x01\n" +
 	"\x10ResolutionAction\x12!\n" +
 	"\x1dRESOLUTION_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RESOLUTION_ACTION_REPLY\x10\x01\x12\x1a\n" +

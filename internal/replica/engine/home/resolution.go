@@ -2,7 +2,6 @@ package home
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"github.com/gendry-freight/reprise/internal/format/httprequest"
@@ -31,6 +30,8 @@ const (
 	ResolutionNotHeld
 	// ResolutionFrozen means that the transaction is part of a move, or has moved.
 	ResolutionFrozen
+	// ResolutionOtherAttempt means that the resolution may concern an earlier attempt under the key.
+	ResolutionOtherAttempt
 )
 
 // DescribeRefusal returns the rest of a sentence that begins with the transaction, or "" for ResolutionAccepted.
@@ -41,6 +42,8 @@ func (s ResolutionStatus) DescribeRefusal() string {
 		ResolutionInFlight:   "has an attempt of that request in flight; repeat the call once it has ended",
 		ResolutionNotHeld:    "does not hold that request, so its attempts continue anyway",
 		ResolutionFrozen:     "is part of a move of shards; repeat the call",
+		ResolutionOtherAttempt: "has made another attempt under that key; look the request up at the service again, " +
+			"and name the attempt that 'reprise tx requests' shows",
 	}[s]
 }
 
@@ -70,9 +73,14 @@ func (s *State) findFetchByKey(t *Transaction, key string) *enginepb.PendingOper
 func (s *State) resolveFetch(t *Transaction, pending *enginepb.PendingOperation, resolution *enginepb.FetchResolution) ResolutionStatus {
 	isSend := resolution.Action == enginepb.ResolutionAction_RESOLUTION_ACTION_SEND
 	switch {
-	case pending == nil && s.hasRecordedResolution(t, resolution), pending != nil && isSend && pending.Fetch.SendCallId == resolution.CallId:
 	case pending == nil:
-		return ResolutionNotPending
+		if !hasRecordedResolution(t, resolution) && !s.hasEqualAnswer(t, resolution) {
+			return ResolutionNotPending
+		}
+	case !s.concernsPresentAttempt(t, pending, resolution):
+		if pending.Fetch.SendCallId != resolution.CallId && !hasRecordedResolution(t, resolution) {
+			return ResolutionOtherAttempt
+		}
 	case pending.Claimed:
 		return ResolutionInFlight
 	case isSend && pending.Fetch.Hold == nil:
@@ -88,22 +96,6 @@ func (s *State) resolveFetch(t *Transaction, pending *enginepb.PendingOperation,
 	}
 	s.scheduleReview(t)
 	return ResolutionAccepted
-}
-
-// hasRecordedResolution reports whether resolution repeats an earlier one.
-func (s *State) hasRecordedResolution(t *Transaction, resolution *enginepb.FetchResolution) bool {
-	expected, isSend := newOperatorChoice(0, resolution), resolution.Action == enginepb.ResolutionAction_RESOLUTION_ACTION_SEND
-	for reader := wire.NewReader(t.Record); reader.Next(); {
-		choice := progress.DecodeChoice(&reader)
-		if choice.ResolutionId != 0 && choice.ResolutionId == resolution.CallId {
-			return true
-		}
-		if !isSend && choice.IsFromOperator && GetChoiceKey(s.catalog.GetClusterID(), t.Id, choice) == resolution.IdempotencyKey {
-			return choice.Status == expected.Status && choice.Number == expected.Number && bytes.Equal(choice.Value, expected.Value) &&
-				slices.Equal(httprequest.FromAttributes(choice.Attributes), resolution.Headers)
-		}
-	}
-	return false
 }
 
 // resendRequest treats a held request like one that has just been issued, or like a retry of its earlier attempts.
@@ -198,10 +190,10 @@ const (
 
 // UnresolvedRequest shares no memory with the state.
 type UnresolvedRequest struct {
-	TransactionID, IdempotencyKey string
-	Pending                       *enginepb.PendingOperation
-	IsInDoubt, HasHeldID          bool
-	ExpiryTime                    int64
+	TransactionID, IdempotencyKey, Attempt string
+	Pending                                *enginepb.PendingOperation
+	IsInDoubt, HasHeldID                   bool
+	ExpiryTime                             int64
 }
 
 // UnresolvedPage is a bounded part of a group's unresolved requests.
@@ -229,7 +221,8 @@ func (s *State) ListUnresolvedRequests(first uint64) (page UnresolvedPage) {
 				encoded, copied := wire.Encode(pending), &enginepb.PendingOperation{}
 				tables.DecodeMessage(encoded, copied)
 				page.Requests = append(page.Requests, UnresolvedRequest{
-					strings.Clone(t.Id), s.GetIdempotencyKey(t, pending), copied, s.isInDoubt(pending), s.restoration.IsIDHeld(t.Id), t.getSourceExpiryTime(),
+					strings.Clone(t.Id), s.GetIdempotencyKey(t, pending), s.GetAttemptID(t, pending), copied,
+					s.isInDoubt(pending), s.restoration.IsIDHeld(t.Id), t.getSourceExpiryTime(),
 				})
 				byteCount += len(t.Id) + len(encoded)
 			}

@@ -50,8 +50,8 @@ type Failure struct {
 
 // Progress is what this Leader knows about a pending fetch. The counts cover the whole endpoint.
 type Progress struct {
-	// IdempotencyKey is left to the caller, who has the transaction.
-	IdempotencyKey             string
+	// IdempotencyKey and Attempt are left to the caller, who has the transaction.
+	IdempotencyKey, Attempt    string
 	Failure                    Failure
 	InFlightCount, QueuedCount int
 	IsBreakerOpen              bool

@@ -1,0 +1,68 @@
+package home
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+)
+
+// An operator who states that a request had no effect lets its key be sent again: by RESOLUTION_ACTION_SEND, or by the
+// program's retry after a failure without a status. The statement says nothing about that later attempt, so a resolution
+// applies to one attempt only. Automatic retries belong to their attempt, because the service processes at most one.
+
+// GetAttemptID identifies the present attempt of pending, a fetch of t.
+func (s *State) GetAttemptID(t *Transaction, pending *enginepb.PendingOperation) string {
+	backupID := ""
+	if isHeldByRestore(pending) {
+		backupID = s.Root.Restoration.GetBackupId() // The source may have made further attempts.
+	}
+	identity := fmt.Sprintln(s.GetIdempotencyKey(t, pending), pending.Id, pending.Fetch.GetSendCallId(), backupID)
+	return fmt.Sprintf("%016x", xxh3.HashString(identity))
+}
+
+// concernsPresentAttempt takes a statement of no effect that names no attempt for one about the first attempt. Any other
+// answer ends the use of the key, so its repetition finds no pending request.
+func (s *State) concernsPresentAttempt(t *Transaction, pending *enginepb.PendingOperation, resolution *enginepb.FetchResolution) bool {
+	if resolution.Attempt != "" {
+		return resolution.Attempt == s.GetAttemptID(t, pending)
+	}
+	permitsKeyReuse := resolution.Action == enginepb.ResolutionAction_RESOLUTION_ACTION_SEND ||
+		resolution.Action == enginepb.ResolutionAction_RESOLUTION_ACTION_FAIL && resolution.HttpStatus == 0
+	return !permitsKeyReuse || pending.Fetch.SendCallId == 0 && !containsChoice(t, func(choice *programpb.Choice) bool {
+		return choice.ResolutionId != 0 && GetChoiceKey(s.catalog.GetClusterID(), t.Id, choice) == resolution.IdempotencyKey
+	})
+}
+
+// hasRecordedResolution reports whether resolution itself has taken effect on a request that has ended.
+func hasRecordedResolution(t *Transaction, resolution *enginepb.FetchResolution) bool {
+	return containsChoice(t, func(choice *programpb.Choice) bool {
+		return choice.ResolutionId != 0 && choice.ResolutionId == resolution.CallId
+	})
+}
+
+// hasEqualAnswer reports whether an operator has given the answer of resolution under its key.
+func (s *State) hasEqualAnswer(t *Transaction, resolution *enginepb.FetchResolution) bool {
+	expected := newOperatorChoice(0, resolution)
+	return resolution.Action != enginepb.ResolutionAction_RESOLUTION_ACTION_SEND && containsChoice(t, func(choice *programpb.Choice) bool {
+		return choice.IsFromOperator && GetChoiceKey(s.catalog.GetClusterID(), t.Id, choice) == resolution.IdempotencyKey &&
+			choice.Status == expected.Status && choice.Number == expected.Number && bytes.Equal(choice.Value, expected.Value) &&
+			slices.Equal(httprequest.FromAttributes(choice.Attributes), resolution.Headers)
+	})
+}
+
+func containsChoice(t *Transaction, matches func(*programpb.Choice) bool) bool {
+	for reader := wire.NewReader(t.Record); reader.Next(); {
+		if matches(progress.DecodeChoice(&reader)) {
+			return true
+		}
+	}
+	return false
+}
