@@ -6,12 +6,15 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/commands"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/validator"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 // messageReceipt deduplicates a message ID. Its expiryTime is unlimited until the message is applied.
@@ -59,19 +62,15 @@ func (c *Cluster) admitMessage(recipient string, emit func(*reprise.Tx)) error {
 	if completion.ErrorCode != "" {
 		return errors.New("the message is refused: " + completion.ErrorMessage)
 	}
-	effect := completion.Effects[0]
-	message := &enginepb.Message{
-		Content: &enginepb.MessageContent{
-			Address: effect.Address, Id: effect.Id, Sender: effect.Sender, Payload: effect.Value, Attributes: effect.Attributes,
-			HasRecipient: recipient != "",
-		},
-		Ttl: effect.Duration, Consumers: effect.Consumers,
+	write := convertToWrite(completion.Effects[0], recipient)
+	if refusal := validation.CheckWrite(write); refusal != nil {
+		return errors.New("the message is refused: " + refusal.Message)
 	}
-	idDigest, contentDigest := deduplication.HashMessageID(message.Content), deduplication.HashMessage(message)
-	message.Digest, message.ContentDigest = idDigest[:], contentDigest
+	message := &enginepb.Message{Content: &enginepb.MessageContent{}}
+	commands.FillMessage(message, new([16]byte), write)
 	digest := string(message.Digest)
 	if receipt := c.receipts[digest]; receipt != nil && c.time < receipt.expiryTime {
-		if conflict := deduplication.CompareMessage(message, contentDigest, receipt.contentDigest); conflict != nil {
+		if conflict := deduplication.CompareMessage(message, message.ContentDigest, receipt.contentDigest); conflict != nil {
 			return errors.New("the message is refused: " + conflict.Message)
 		}
 		return nil
@@ -82,11 +81,27 @@ func (c *Cluster) admitMessage(recipient string, emit func(*reprise.Tx)) error {
 	if refusal := c.validateMessage(message); refusal != nil {
 		return errors.New("the message is refused: " + refusal.Message)
 	}
-	c.receipts[digest] = &messageReceipt{expiryTime: math.MaxInt64, contentDigest: contentDigest}
-	entry := c.getOwner(effect.Address).nextEntry
+	c.receipts[digest] = &messageReceipt{expiryTime: math.MaxInt64, contentDigest: message.ContentDigest}
+	entry := c.getOwner(message.Content.Address).nextEntry
 	entry.Messages = append(entry.Messages, message)
 	c.finishWrite()
 	return nil
+}
+
+// convertToWrite returns the write with which a client sends the message of effect.
+func convertToWrite(effect *programpb.Effect, recipient string) *request.Write {
+	write := &request.Write{
+		Kind: request.Send, ID: effect.Id, Payload: payload.Split(effect.Value), DurationMs: (effect.Duration + 999) / 1000,
+		Sender: effect.Sender, Attributes: map[string]string{}, Recipient: recipient, Consumers: effect.Consumers,
+	}
+	write.Name, write.Key = keyspace.SplitAddress(effect.Address)
+	if keyspace.GetKind(effect.Address) == keyspace.Topic {
+		write.Kind = request.Publication
+	}
+	for _, attribute := range effect.Attributes {
+		write.Attributes[attribute.Name] = attribute.Value
+	}
+	return write
 }
 
 func (c *Cluster) validateMessage(message *enginepb.Message) *request.Error {

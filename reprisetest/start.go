@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/commands"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
@@ -70,10 +70,9 @@ func (c *Cluster) admitClientStart(id, program string, input any, options []Star
 	if refusal := validation.CheckWrite(start); refusal != nil {
 		return errors.New(refusal.Message)
 	}
-	return c.admitStart(&enginepb.Start{
-		Id: id, Program: program, Input: start.Payload.Join(), Duration: start.DurationMs * 1000,
-		Annotations: annotations.EncodeLabels(annotations.SortLabels(start.Attributes)),
-	}, true)
+	command := &enginepb.Start{}
+	commands.FillStart(command, start)
+	return c.admitStart(command, true)
 }
 
 // admitStart queues start for the log, unless its ID is known.

@@ -131,6 +131,7 @@ func (c *configurationManager) propagateSettings() {
 		retention = time.Duration(effective.Retention) * time.Microsecond
 	}
 	c.history.LimitExpiryTime(state.GetDeduplicationTimeLimit())
+	c.history.LimitReceiptExpiryTime(state.GetReceiptTimeLimit())
 	c.history.SetRetention(retention, state.GetTime())
 }
 

@@ -50,7 +50,8 @@ func TestOperatorResolvesRequestsWithoutAUsableReply(t *testing.T) {
 		c.startAll(client.StartRequest{ID: id, Program: "call", Input: map[string]any{"Endpoint": "once", "ForbidsAbort": true}})
 	}
 	keys := c.waitForUnresolvedKeys(len(scripts))
-	c.requireCommand(true, fmt.Sprintf(`{"transaction":"job","key":%q,"endpoint":"once","body":"job"`, keys["job"]), "tx", "requests")
+	c.requireCommand(true, fmt.Sprintf(`{"transaction":"job","key":%q,"attempt":"`, keys["job"]), "tx", "requests")
+	c.requireCommand(true, `","endpoint":"once","body":"job"`, "tx", "requests")
 	c.requireCommand(true, "waits for 'reprise tx resolve': no final reply", "tx", "describe", "job")
 	c.requireCommand(true, `field "price": it is missing`, "tx", "describe", "queued")
 	c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", "queued", "--reply", `{"price":6}`)

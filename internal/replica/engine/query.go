@@ -107,6 +107,11 @@ func (s *State) GetTimerLag() int64 { return s.shared.GetTimerLag() }
 // GetDeduplicationTimeLimit is [core.Shared.GetDeduplicationTimeLimit].
 func (s *State) GetDeduplicationTimeLimit() int64 { return s.shared.GetDeduplicationTimeLimit() }
 
+// GetReceiptTimeLimit returns the latest time by which message IDs may be expired. An overdue timer may yet extend a TTL.
+func (s *State) GetReceiptTimeLimit() int64 {
+	return min(s.shared.GetDeduplicationTimeLimit(), s.timers.GetFirstTTLTime())
+}
+
 // HasDueTimer reports whether an entry with the given time would use its ControlAllowance.
 func (s *State) HasDueTimer(entryTime int64) bool { return s.GetNextTimerTime() <= entryTime }
 

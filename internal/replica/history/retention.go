@@ -69,7 +69,12 @@ func (s *Store) SetRetention(retention time.Duration, logTime int64) {
 // LimitExpiryTime keeps every receipt and result that had not expired at logTime, until a call with a later one.
 func (s *Store) LimitExpiryTime(logTime int64) { s.maxExpiryTime = logTime }
 
-func (s *Store) getExpiryTime() int64 { return min(s.stored.latestTime, s.maxExpiryTime) }
+// LimitReceiptExpiryTime is a further limit for receipts. A lower one than before brings none back.
+func (s *Store) LimitReceiptExpiryTime(logTime int64) { s.maxReceiptExpiryTime = logTime }
+
+func (s *Store) getExpiryTime() int64 {
+	return min(s.stored.latestTime, s.maxExpiryTime, s.maxReceiptExpiryTime)
+}
 
 // getResultCutoff returns the block time up to which queries omit results and audits. It depends only on the replicated
 // state, so unlike expiry it is not set back by a crash or by a change of leader.
@@ -91,7 +96,7 @@ func (s *Store) startRetention() {
 	if s.err != nil || m.isRetaining {
 		return
 	}
-	m.cursors.ReceiptCutoff = getReceiptCutoff(s.getExpiryTime())
+	m.cursors.ReceiptCutoff = max(m.cursors.ReceiptCutoff, getReceiptCutoff(s.getExpiryTime()))
 	afterSequence, lastSequence := m.cursors.RetentionSequence, s.stored.ranges.getPrefixLength()
 	if now < m.retentionDueTime || afterSequence >= lastSequence {
 		return

@@ -76,8 +76,8 @@ type Store struct {
 	known  rangeSet
 	// durablePrefixLength is the number of blocks before the first gap as of the last commit.
 	durablePrefixLength uint64
-	// maxExpiryTime is set by LimitExpiryTime, and logTime by SetRetention.
-	maxExpiryTime, logTime int64
+	// These are set by LimitExpiryTime, LimitReceiptExpiryTime and SetRetention.
+	maxExpiryTime, maxReceiptExpiryTime, logTime int64
 	// logRetention is the retention that is in effect at logTime.
 	logRetention time.Duration
 
@@ -103,7 +103,7 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open history in %s: %w", config.Directory, err)
 	}
 	s := &Store{config: config, storage: opened, stored: opened.getStatus(), known: opened.ranges.copyWithoutHashes()}
-	s.maintenance.cursors, s.maxExpiryTime = progress, math.MaxInt64
+	s.maintenance.cursors, s.maxExpiryTime, s.maxReceiptExpiryTime = progress, math.MaxInt64, math.MaxInt64
 	s.backfill = backfill{peerSlot: s.getNextPeerSlot(config.Self.Slot), timeout: minResponseTimeout}
 	s.position, s.durablePrefixLength = s.known.getLastSequence(), s.known.getPrefixLength()
 	return s, nil

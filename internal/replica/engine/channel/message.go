@@ -135,6 +135,9 @@ func (s *State) ExpireMessage(sequence uint64) {
 	if m := s.messages.ModifyRecord(sequence); m.AwaitsOwner {
 		s.expireCopy(m)
 	} else {
+		if m.HasDefaultTtl && s.isRenewalOverdue(m.ExpiryTime) {
+			s.renewReceipt(m)
+		}
 		s.queryRecipient(m, 0)
 	}
 }

@@ -8,9 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
-	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
@@ -55,6 +53,7 @@ func (s *State) queryRecipient(m *StoredMessage, keyPartIndex uint32) {
 		query.Address, query.StartTime = m.Content.Address, s.GetLogTime(cmp.Or(m.AcceptTime, s.Root.Time)+limits.DefaultMessageTTL.Microseconds())
 	}
 	s.setRetention(m, &enginepb.MessageRetention{Cause: retainedByQuery, Group: uint32(group)})
+	s.timers.Insert(s.newReceiptTimer(m.Number))
 	s.exchange.SendMessage(group, &exchange.Message{Kind: exchange.KindQueryRecipient, Recipient: query})
 }
 
@@ -69,6 +68,9 @@ func (s *State) setRetention(m *StoredMessage, retention *enginepb.MessageRetent
 // HandleRecipientReport extends a default TTL, or asks about the next possible recipient.
 func (s *State) HandleRecipientReport(source int, report *enginepb.RecipientQuery) {
 	m := s.messages.ModifyRecord(report.Message)
+	if m == nil || m.HasDefaultTtl { // Otherwise retainMessage may have set an equal timer.
+		s.timers.Delete(s.newReceiptTimer(report.Message))
+	}
 	switch {
 	// A message that was unlisted and listed again has fired its timer twice, and gets two reports.
 	case m == nil || !m.HasDefaultTtl || m.ExpiryTime > s.Root.Time:
@@ -87,44 +89,7 @@ func (s *State) HandleRecipientReport(source int, report *enginepb.RecipientQuer
 }
 
 func (s *State) extendDefaultTTL(m *StoredMessage) {
-	s.setExpiryTime(m, s.Root.Time+RecipientQueryInterval.Microseconds())
-	if !m.isCopy() {
-		s.renewReceipt(m)
-	}
-}
-
-// setRenewalTime replaces the timer that renews the receipt of the message of h. DueTime is zero for none.
-func (s *State) setRenewalTime(p *holds.Participation, h *holds.Hold, dueTime int64) {
-	if h.StartTime != 0 {
-		s.timers.Delete(timers.New(h.StartTime, timers.HeldMessage, h.ID, p.GetReference()))
-	}
-	h.StartTime = dueTime
-	if dueTime != 0 {
-		s.timers.Insert(timers.New(dueTime, timers.HeldMessage, h.ID, p.GetReference()))
-	}
-}
-
-// RenewHeldMessage is called beyond the default TTL of a granted message, which an abort would make available again.
-func (s *State) RenewHeldMessage(p *holds.Participation, operationID uint32) {
-	h := p.FindHold(operationID)
-	if h == nil || h.Message == 0 || h.IsRejected {
-		return
-	}
-	var renewed StoredMessage
-	renewed.Number, renewed.Content = h.Message, h.Owned.Content
-	renewed.ExpiryTime = s.Root.Time + RecipientQueryInterval.Microseconds()
-	if renewed.Content == nil {
-		m := s.messages.FindRecord(h.Message)
-		renewed.Content, renewed.ConsumerCount = m.Content, m.ConsumerCount
-	}
-	s.renewReceipt(&renewed)
-	s.setRenewalTime(p, h, renewed.ExpiryTime)
-}
-
-// renewReceipt lets the deduplication of the ID of m last as long as its extended TTL.
-func (s *State) renewReceipt(m *StoredMessage) {
-	digest := deduplication.HashMessageID(m.Content)
-	s.History.AddReceipt(m.Content.Address, digest[:], deduplication.HashMessage(&enginepb.Message{Content: m.Content, Consumers: m.ConsumerCount}), m.ExpiryTime)
+	s.setExpiryTime(m, s.renewReceipt(m))
 }
 
 // retentionInterval is the time between two checks of an expired message.
@@ -178,6 +143,7 @@ func (s *State) awaitsSubscriber(m *StoredMessage) bool {
 // CheckRetention is called when a timers.Retention has fired.
 func (s *State) CheckRetention(sequence uint64) {
 	if m := s.messages.ModifyRecord(sequence); m != nil {
+		s.renewQueriedReceipt(m)
 		s.updateMessageIndex(m)
 	}
 }

@@ -79,6 +79,14 @@ func (s *State) GetNextTimerTime() int64 {
 	return nextTime
 }
 
+// GetFirstTTLTime returns the time of the first timer that decides whether a message expires, or math.MaxInt64.
+func (s *State) GetFirstTTLTime() int64 {
+	if timer, logTime := s.findFirstTimer(queueTTLs); logTime != math.MaxInt64 {
+		return timer.GetTime()
+	}
+	return math.MaxInt64
+}
+
 // FireTimers fires up to allowance due timers, within the budget.
 func (s *State) FireTimers(allowance int) {
 	s.UsedWork = 0

@@ -71,7 +71,7 @@ func (a *Controller) FlushLookups() {
 	link.PostToState(func(copier *stateview.Copier) {
 		// The history and the state are read in one event, so no transaction moves from one to the other in between.
 		state := copier.GetState()
-		now := min(state.GetTime(), state.GetDeduplicationTimeLimit())
+		now := min(state.GetTime(), state.GetReceiptTimeLimit())
 		answer := query.readState(copier)
 		link.PostToScheduling(func() { a.handleStateAnswer(batch, answer) })
 		for _, recipient := range answer.absentRecipients {

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"hash/maphash"
-	"maps"
-	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/commands"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
@@ -134,18 +132,14 @@ func NewRequest(writes []request.Write, refusals *Refusals) *Request {
 		w.request, w.source, w.result = r, source, &r.results[i]
 		switch source.Kind {
 		case request.Start:
-			start := &starts[0]
-			start.Id, start.Program, start.Duration = source.ID, source.Name, source.DurationMs*1000
-			start.Input, start.Step = source.EncodePayload(), &steps[0]
-			start.StartDigest = deduplication.HashStart(start.Program, start.Input)
-			start.Annotations = annotations.EncodeLabels(annotations.SortLabels(source.Attributes))
-			w.start, starts, steps = start, starts[1:], steps[1:]
+			starts[0].Step = &steps[0]
+			w.start, starts, steps = &starts[0], starts[1:], steps[1:]
+			commands.FillStart(w.start, source)
 		case request.Send, request.Publication:
 			messages[0].Content = &contents[0]
 			w.message, messages, contents = &messages[0], messages[1:], contents[1:]
-			fillMessage(w.message, source)
-			w.digest, w.contentDigest = deduplication.HashMessageID(w.message.Content), deduplication.HashMessage(w.message)
-			w.message.Digest, w.message.ContentDigest = w.digest[:], w.contentDigest
+			commands.FillMessage(w.message, &w.digest, source)
+			w.contentDigest = w.message.ContentDigest
 		case request.Cancellation, request.Termination:
 			w.cancelledID = source.ID
 		}
@@ -162,19 +156,6 @@ func (w *write) setIDHash() {
 		w.idHash = maphash.Bytes(idHashSeed, w.digest[:])
 	} else {
 		w.idHash = maphash.String(idHashSeed, w.getTransactionID())
-	}
-}
-
-func fillMessage(message *enginepb.Message, source *request.Write) {
-	message.Ttl, message.Consumers = source.DurationMs*1000, source.Consumers
-	content := message.Content
-	content.Address, content.Id, content.Sender = source.NewAddress(), source.ID, source.Sender
-	content.Payload = source.EncodePayload()
-	if len(source.Attributes) > 0 {
-		for _, name := range slices.Sorted(maps.Keys(source.Attributes)) {
-			attribute := &programpb.Attribute{Name: name, Value: source.Attributes[name]}
-			content.Attributes = append(content.Attributes, attribute)
-		}
 	}
 }
 

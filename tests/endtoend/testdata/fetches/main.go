@@ -1,4 +1,4 @@
-// Command fetches serves a program that commits whatever one fetch returns.
+// Command fetches serves programs that commit whatever their fetches return.
 package main
 
 import (
@@ -54,4 +54,22 @@ func callEndpoint(tx *reprise.Tx, in input) (string, error) {
 	return reprise.GetErrorCode(err), nil
 }
 
-func main() { reprise.Serve(reprise.NewProgram("call", callEndpoint)) }
+// payAll repeats a request after ErrFetchFailed, which keeps its key. It returns the sum of the prices.
+func payAll(tx *reprise.Tx, payees []string) (string, error) {
+	total := 0
+	for _, payee := range payees {
+		reply, err := endpoints["once"].Fetch(tx, payee)
+		for errors.Is(err, reprise.ErrFetchFailed) {
+			reply, err = endpoints["once"].Fetch(tx, payee)
+		}
+		if err != nil {
+			return "", err
+		}
+		total += reply.Price
+	}
+	return fmt.Sprint("total ", total), nil
+}
+
+func main() {
+	reprise.Serve(reprise.NewProgram("call", callEndpoint), reprise.NewProgram("pay", payAll))
+}
