@@ -60,7 +60,7 @@ func (s groupInspectionService) scanReservations(
 		}
 	}
 	response, prefix := &reprisev1.ListReservationsResponse{}, groupview.GetAddressPrefix(keyspace.Counter, request.Counter)
-	for startTime := time.Now(); !cursor.IsAtEnd(); {
+	for startTime, isFirstSlice := time.Now(), true; !cursor.IsAtEnd(); isFirstSlice = false {
 		if len(response.Keys) >= maxSliceItems || time.Since(startTime) >= scanDuration {
 			response.Cursor = fmt.Sprintf(reservationsCursorFormat, cursor.Term, cursor.NextPart)
 			break
@@ -68,7 +68,7 @@ func (s groupInspectionService) scanReservations(
 		copySlice := func(i *replica.Inspector, done callback[replica.CounterSlice]) {
 			i.ScanTentativeCounters(prefix, cursor, maxSliceCounters, done)
 		}
-		slice, err := callInspector(ctx, s.node, cursor.NextPart == 0, copySlice)
+		slice, err := callInspector(ctx, s.node, isFirstSlice, copySlice)
 		if err != nil {
 			return nil, err
 		}

@@ -125,7 +125,8 @@ func (s groupInspectionService) ScanTransactions(
 	if err := validation.CheckTransactionFilter(request.Filter, request.MaxCount, len(s.node.router.GetTopology().Groups)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	shardMap, err := copyState(ctx, s.node, false, getShardMap)
+	// Every page confirms the leadership, so that no slice is older than its request.
+	shardMap, err := copyState(ctx, s.node, true, getShardMap)
 	if err != nil {
 		return nil, server.EncodeError(err)
 	}
@@ -147,7 +148,7 @@ func (s groupInspectionService) ScanTransactions(
 
 func (s groupInspectionService) scanOpen(ctx context.Context, scan *groupview.Scan, timerLimit int) error {
 	cursor := scan.GetOpenCursor()
-	slice, err := copyState(ctx, s.node, scan.IsBeginning(), func(i *replica.Inspector) replica.OpenSlice {
+	slice, err := copyState(ctx, s.node, false, func(i *replica.Inspector) replica.OpenSlice {
 		return i.ScanOpenTransactions(cursor, timerLimit, maxSliceBytes)
 	})
 	if err != nil {
@@ -161,7 +162,7 @@ func (s groupInspectionService) scanFinished(ctx context.Context, scan *groupvie
 	readBlocks := func(i *replica.Inspector, done callback[[]*historypb.Block]) {
 		i.ReadBlocksBackward(lastSequence, scan.NeedsAudits, done)
 	}
-	blocks, err := callInspector(ctx, s.node, scan.IsBeginning(), readBlocks)
+	blocks, err := callInspector(ctx, s.node, false, readBlocks)
 	if err != nil {
 		return err
 	}

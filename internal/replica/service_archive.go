@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -49,7 +48,8 @@ func (h *archiveHost) answerWaiters(cutIndex uint64) {
 
 func (h *archiveHost) expireWaiters() {
 	for h.waiters.Len() > 0 && (!h.IsLeading() || h.loop.Now() >= h.waiters.Peek().deadline) {
-		cause := cmp.Or(h.findFault(), fmt.Errorf("the archive has not caught up within %v", archiveWaitTimeout))
+		// Every token may wait, so the cause is left to the alarm.
+		cause := fmt.Errorf("the archive has not caught up within %v; see 'reprise cluster status'", archiveWaitTimeout)
 		h.waiters.Pop().done(struct{}{}, h.leadership.newUnavailableError(cause))
 	}
 }

@@ -64,6 +64,17 @@ func TestOnlyAdministratorsReceiveDiagnostics(t *testing.T) {
 		requireWithheld("Lookup", fmt.Sprintf(`{"ids":[%q],"include_audit":true}`, id), http.StatusOK)
 	}
 
+	h.startTransaction("parent", "fail", plannedFailure{"parent"})
+	followUpID := h.requireOutcome("parent", "panic").FollowUpID
+	h.requireOutcome(followUpID, "")
+	for _, token := range []string{administratorToken, serviceToken} {
+		found, err := h.connectWithToken(token).LookupWithAudit(h.ctx, followUpID)
+		h.requireNoError(err)
+		if record := string(found[0].Audit.GetRecord()); strings.Contains(record, confidentialText) != (token == administratorToken) {
+			t.Errorf("the follow-up's record is %q, expected its parent's panic only for an administrator", record)
+		}
+	}
+
 	// A program's own error is addressed to its clients, and an empty one is not an expired one.
 	consumer := h.connectWithToken(serviceToken)
 	for kind, expectedMessage := range map[string]string{"error": "the lane is closed", "empty_error": ""} {

@@ -28,6 +28,15 @@ var (
 
 // classifyResponse reads the body of response, for every transport. It does not verify the signature.
 func (e *endpoint) classifyResponse(call *inFlightRequest, response *http.Response, hasInvalidFraming bool) platform.FetchResult {
+	secrets := &e.target.secrets
+	if call.token != nil {
+		secrets = &call.token.secrets
+	}
+	return secrets.filterReply(e.readResponse(call, response, hasInvalidFraming))
+}
+
+// readResponse returns a result that may contain secrets.
+func (e *endpoint) readResponse(call *inFlightRequest, response *http.Response, hasInvalidFraming bool) platform.FetchResult {
 	// A status line on an HTTP/1.1 connection can state the version 2, but not protocolHTTP2.
 	if response.StatusCode < http.StatusContinue || response.ProtoMajor != 1 && response.Proto != protocolHTTP2 {
 		return e.classifyExchangeError(errInvalidStatusLine)
@@ -41,10 +50,6 @@ func (e *endpoint) classifyResponse(call *inFlightRequest, response *http.Respon
 	if result.Headers.GetByteCount() > httprequest.MaxHeadBytes {
 		result.Headers, err = nil, cmp.Or(err, errHeadersTooLarge)
 	}
-	secrets := &e.target.secrets
-	if call.token != nil {
-		secrets = &call.token.secrets
-	}
 	switch {
 	case err != nil && err != errBodyTooLarge && err != errHeadersTooLarge:
 		return e.classifyExchangeError(err)
@@ -53,7 +58,7 @@ func (e *endpoint) classifyResponse(call *inFlightRequest, response *http.Respon
 		if err != nil {
 			result.Detail = err.Error()
 		}
-		return secrets.filterReply(result)
+		return result
 	case !call.ignoresBody() && !call.chosen.IsFinalReply(response.StatusCode, response.Header):
 		return platform.FetchResult{
 			Status: platform.FetchLost, IsDeferred: true, RetryAfter: parseRetryAfter(response.Header),
@@ -80,7 +85,7 @@ func (e *endpoint) classifyResponse(call *inFlightRequest, response *http.Respon
 	if result.Signature != nil && !bytes.Equal(result.Body, body) {
 		result.SignedBody = body
 	}
-	return secrets.filterReply(result)
+	return result
 }
 
 // classifyUnreadReply takes the error of reading the headers from stream.

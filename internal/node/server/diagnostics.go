@@ -56,13 +56,25 @@ func removeDiagnostic(message string, markers []diagnosticMarker) string {
 	return message
 }
 
-// hasRecordedPanic reports whether an encoded Record has a panic's value as the reason for rejecting a message.
-func hasRecordedPanic(encoded []byte) bool {
-	if !bytes.Contains(encoded, []byte(validationPanicMarker)) {
-		return false
+// getPublicMessage returns the error message of an abort with code, without its diagnostic.
+func getPublicMessage(code, message string) string {
+	if public, exists := publicMessages[code]; exists {
+		return public + withheldSuffix
+	} else if slices.Contains(engineCodes, code) {
+		return removeDiagnostic(message, diagnosticMarkers)
 	}
+	return removeDiagnostic(message, programMarkers)
+}
+
+// hasRecordedDiagnostic reports whether an encoded Record has one as the reason for rejecting a message, or in the
+// abort of a follow-up's parent.
+func hasRecordedDiagnostic(encoded []byte) bool {
 	var record programpb.Record
-	return record.UnmarshalVT(encoded) != nil || slices.ContainsFunc(record.Choices, func(choice *programpb.Choice) bool {
+	return record.UnmarshalVTUnsafe(encoded) != nil || slices.ContainsFunc(record.Choices, func(choice *programpb.Choice) bool {
+		if choice.Kind == programpb.OperationKind_OPERATION_KIND_PARENT_ABORT {
+			var abort programpb.Abort
+			return abort.UnmarshalVTUnsafe(choice.Value) != nil || getPublicMessage(abort.ErrorCode, abort.ErrorMessage) != abort.ErrorMessage
+		}
 		return strings.Contains(choice.GetRejection().GetReason(), validationPanicMarker)
 	})
 }
@@ -85,19 +97,15 @@ func (c *caller) filterTransactions(transactions ...*reprisev1.Transaction) {
 		if transaction == nil {
 			continue
 		}
-		markers := programMarkers
-		if slices.Contains(engineCodes, transaction.ErrorCode) {
-			markers = diagnosticMarkers
+		transaction.Diagnostic = ""
+		if !transaction.Expired {
+			transaction.ErrorMessage = getPublicMessage(transaction.ErrorCode, transaction.ErrorMessage)
 		}
-		transaction.Diagnostic, transaction.ErrorMessage = "", removeDiagnostic(transaction.ErrorMessage, markers)
-		if hasRecordedPanic(transaction.Audit.GetRecord()) {
-			transaction.Audit.Record = nil // Its hash covers the reason, so a part of it would be of no use.
+		if hasRecordedDiagnostic(transaction.Audit.GetRecord()) {
+			transaction.Audit.Record = nil // Its hash covers the diagnostic, so a part of it would be of no use.
 		}
 		if hasPanicInError(transaction.Audit.GetCompletion()) {
 			transaction.Audit.Completion = nil
-		}
-		if message, exists := publicMessages[transaction.ErrorCode]; exists && !transaction.Expired {
-			transaction.ErrorMessage = message + withheldSuffix
 		}
 	}
 }

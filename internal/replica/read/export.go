@@ -115,6 +115,9 @@ func (s *Server) OpenExport(id uint64, prefix []byte, done func(clock int64, err
 	})
 }
 
+// maxTimestampLead bounds the timestamp of an export, which comes from a caller and raises the group's clock for good.
+const maxTimestampLead = 24 * time.Hour
+
 // ReadExport returns the page that begins at or after first, as of timestamp, and forgets the earlier shards.
 // It may be repeated.
 func (s *Server) ReadExport(id uint64, timestamp int64, first datastore.ScanPosition, done func(*ExportPage, *request.Error)) {
@@ -122,6 +125,11 @@ func (s *Server) ReadExport(id uint64, timestamp int64, first datastore.ScanPosi
 	if e == nil {
 		failure := fmt.Sprintf("its leader has changed, or the export was idle for %v", exportIdleTimeout)
 		done(nil, s.newExportError(failure))
+		return
+	}
+	if limit := max(s.config.State.GetClock(), s.config.Loop.WallTime().Add(maxTimestampLead).UnixMicro()); timestamp > limit {
+		done(nil, request.NewError(request.InvalidArgument, "timestamp: %d is over %v ahead of the clocks of group %d",
+			timestamp, maxTimestampLead, s.config.Self.Group))
 		return
 	}
 	if e.session != nil && e.session.phase == readSampled {

@@ -70,6 +70,13 @@ func payAll(tx *reprise.Tx, payees []string) (string, error) {
 	return fmt.Sprint("total ", total), nil
 }
 
+// readLink returns a header of the reply, or nothing after an error.
+func readLink(tx *reprise.Tx, _ struct{}) (string, error) {
+	tx.AllowAbort()
+	response, _ := notifications.FetchResponse(tx, tx.ID(), "Link")
+	return response.Headers["Link"], nil
+}
+
 func main() {
-	reprise.Serve(reprise.NewProgram("call", callEndpoint), reprise.NewProgram("pay", payAll))
+	reprise.Serve(reprise.NewProgram("call", callEndpoint), reprise.NewProgram("pay", payAll), reprise.NewProgram("read-link", readLink))
 }

@@ -67,6 +67,11 @@ func failTransaction(tx *reprise.Tx, input failure) (struct{}, error) {
 		crashWorker()
 	case "hold":
 		tx.HoldOnPanic()
+	case "parent":
+		tx.StartOnAbort(reprise.FollowUp{Program: "fail", Input: failure{Kind: "follow_up"}})
+	case "follow_up":
+		tx.GetParentAbort()
+		return struct{}{}, nil
 	}
 	panic(confidentialText)
 }
