@@ -48,6 +48,9 @@ func newRestoreStatusOutput(statuses []*reprisev1.RestoreStatus, held []client.U
 		Timers: timersRunning, HeldRequestCount: len(held), HeldEndpoints: []heldEndpointOutput{},
 	}
 	for _, status := range statuses {
+		if stopTime := time.UnixMicro(status.BackupTimeMicros).UTC(); stopTime.Before(output.BackupTime) {
+			output.BackupTime = stopTime
+		}
 		output.OpenTransactionCount += status.OpenTransactionCount
 		output.HeldIDCount = max(output.HeldIDCount, status.HeldIdCount)
 		output.TimerLagSeconds = max(output.TimerLagSeconds, (time.Duration(status.TimerLagMicros) * time.Microsecond).Seconds())

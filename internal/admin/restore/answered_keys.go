@@ -19,8 +19,9 @@ const (
 
 func (s *Source) newRestoreOptions(group int) *engine.RestoreOptions {
 	options := &engine.RestoreOptions{BackupID: s.ID, OriginClusterID: clusterid.GetOrigin(s.ClusterID), HistorySequence: s.Groups[group].HistorySequence}
-	for _, part := range s.Groups {
-		options.BackupTime = max(options.BackupTime, part.TimeMicros)
+	for _, other := range s.GetLayout().ListGroups() {
+		partTime := s.Groups[other].TimeMicros
+		options.EarliestTime, options.BackupTime = min(cmp.Or(options.EarliestTime, partTime), partTime), max(options.BackupTime, partTime)
 	}
 	return options
 }
@@ -30,7 +31,7 @@ func addAnsweredKeys(options *engine.RestoreOptions, encoded []byte) error {
 	reader := wire.NewReader(encoded)
 	for reader.Next() && reader.Tag != blockTimeTag {
 	}
-	if options.IsExact || int64(reader.Number) < cmp.Or(options.EarliestTime, options.BackupTime)-answeredKeyAge.Microseconds() {
+	if options.IsExact || int64(reader.Number) < options.EarliestTime-answeredKeyAge.Microseconds() {
 		return nil
 	}
 	var block historypb.Block

@@ -51,10 +51,12 @@ type RestoreOptions struct {
 // MarkRestored turns a state that was loaded from a backup into the initial state of a new cluster's group.
 // Every replica of that group calls it once, before its first entry.
 func (s *State) MarkRestored(options RestoreOptions) {
+	// The timers stop at this group's own time. Another group's may be far ahead, if this one was lost first.
+	timerTime, cutTime := s.shared.GetTimerTime(), cmp.Or(options.EarliestTime, s.shared.Root.Time)
 	s.shared.Root.Time = max(s.shared.Root.Time, options.BackupTime)
 	s.shared.Root.Clock = max(s.shared.Root.Clock, s.shared.Root.Time)
 	s.shared.Root.Restoration = &enginepb.Restoration{
-		BackupId: options.BackupID, OriginClusterId: options.OriginClusterID, BackupTime: s.shared.GetTimerTime(),
+		BackupId: options.BackupID, OriginClusterId: options.OriginClusterID, BackupTime: timerTime, CutTime: cutTime,
 		HistorySequence: options.HistorySequence, Predecessors: s.restoration.ListRestorations(),
 		HeldEndpoints: s.shared.Root.Restoration.GetHeldEndpoints(), IsExact: options.IsExact,
 		SourceStopTime: s.shared.Root.Restoration.GetSourceStopTime(),
@@ -74,9 +76,6 @@ func (s *State) MarkRestored(options RestoreOptions) {
 	}
 	s.home.HoldSourceRequests()
 	s.restoration.RecordAnsweredKeys(options.AnsweredKeys)
-	for _, endpoint := range s.shared.Root.Restoration.HeldEndpoints {
-		endpoint.BackupTime = min(endpoint.BackupTime, cmp.Or(options.EarliestTime, endpoint.BackupTime))
-	}
 }
 
 // AwaitsResumption reports whether new requests with effects must wait after an exact restore, because clients may still repeat

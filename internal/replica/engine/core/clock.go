@@ -9,13 +9,13 @@ import (
 )
 
 // Deadlines, timeouts, sleeps, TTLs, message times and deduplication windows use the timer clock. It equals the log time,
-// except after a restore: it then shows the time of the backup until the resumption, and runs at catchUpRate until it has
+// except after a restore: it then shows the group's time in the backup until the resumption, and runs at catchUpRate until it has
 // reached the log time. So restored timers keep their order and at least half of their remaining time, no timer is
 // early, and those that are set after the resumption are exact.
 
 const (
 	catchUpRate = 2
-	// ResumptionDelay lets the decision of group 0 reach the other groups before the clock starts, so that it is equal in all.
+	// ResumptionDelay lets the decision of group 0 reach the other groups before the clock starts, so that it starts in all at once.
 	ResumptionDelay = time.Second
 )
 

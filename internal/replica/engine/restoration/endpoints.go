@@ -18,7 +18,7 @@ func (s *State) HoldEndpoint(name string) {
 	if index, exists := s.searchHeldEndpoints(name); !exists {
 		restoration := s.Root.Restoration
 		restoration.HeldEndpoints = slices.Insert(restoration.HeldEndpoints, index,
-			&enginepb.HeldEndpoint{Name: strings.Clone(name), BackupTime: restoration.BackupTime})
+			&enginepb.HeldEndpoint{Name: strings.Clone(name), BackupTime: restoration.CutTime})
 	}
 }
 
