@@ -35,6 +35,9 @@ const (
 // long as the log.
 const ApplicationFilePath = consensusDirectory + "/confirmed_state"
 
+// ArchiveRecordPath is that of another file of the application, which outlasts a conversion of the log.
+const ArchiveRecordPath = consensusDirectory + "/archive"
+
 var applicationDirectories = []string{"data", "history", "executables"}
 
 // ErrNotEmpty is matched by the error of Initialize for a directory that holds a replica.

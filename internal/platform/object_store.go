@@ -9,6 +9,8 @@ type ObjectStore interface {
 	Create(name string, content *io.SectionReader) error
 	// Open returns an error that matches fs.ErrNotExist if the store is reachable and lacks the object.
 	Open(name string) (io.ReadCloser, error)
+	// HasObject reports whether Open would find the object.
+	HasObject(name string) (bool, error)
 	// List returns the sorted names of the objects and subdirectories directly in directory, which is "" for the root.
 	List(directory string) ([]string, error)
 	// Delete accepts a missing object.

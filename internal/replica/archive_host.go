@@ -32,12 +32,19 @@ type archiveHost struct {
 	executables       *executables.Store
 	peers             *peers.Directory
 	leadership        *leadership
+	statuses          *peerStatuses
+	record            *archiveRecord
+	broadcastStatus   func()
 
 	lease *platform.Lease
 	// archiver is nil if url is empty, or has caused openFailure.
 	url         string
 	archiver    *archive.Archiver
 	openFailure error
+	// cutIndex and releasedIndex are those of HandleRelease. They take effect once isRecorded is set: a majority then remembers
+	// that the archive has a log, so the group begins no second one in an empty store.
+	cutIndex, releasedIndex uint64
+	isRecorded              bool
 	// snapshotPoints describes the latest snapshot, and the one that is being written.
 	snapshotPoints []*archive.Point
 	waiters        fifo.Queue[archiveWaiter]
@@ -45,13 +52,17 @@ type archiveHost struct {
 
 func newArchiveHost(
 	env environment, config *Config, node *consensus.Client, machine *stateMachine, store *history.Store, stored *executables.Store,
-	directory *peers.Directory, leadership *leadership,
+	directory *peers.Directory, leadership *leadership, statuses *peerStatuses, record *archiveRecord,
 ) *archiveHost {
-	return &archiveHost{
+	h := &archiveHost{
 		environment: env, clusterID: config.ClusterID, initialGroupCount: config.GroupCount, fileSystem: config.FileSystem, openStore: config.OpenStore,
 		consensus: node, machine: machine, history: store, executables: stored, peers: directory,
-		leadership: leadership, lease: platform.NewLease(env.loop),
+		leadership: leadership, statuses: statuses, record: record, lease: platform.NewLease(env.loop),
 	}
+	if successor := record.latest.successor; successor != "" {
+		h.stopServing(archive.SealError{Successor: successor})
+	}
+	return h
 }
 
 // followConfiguration sees only committed configurations, because no entry with one is applied early.
@@ -64,6 +75,7 @@ func (h *archiveHost) followConfiguration() {
 		h.archiver.Stop()
 	}
 	h.url, h.archiver, h.openFailure = url, nil, nil
+	h.cutIndex, h.releasedIndex, h.isRecorded = 0, 0, false
 	if url == "" {
 		h.consensus.RetainLogAfter(math.MaxUint64)
 		return
@@ -77,6 +89,11 @@ func (h *archiveHost) followConfiguration() {
 			InitialGroupCount: h.initialGroupCount,
 			Loop:              h.loop, Logger: h.logger, FileSystem: h.fileSystem, ReadLog: h.consensus.ReadStoredEntries, Lease: h.lease,
 		})
+		if known := h.record.latest; known.successor != "" {
+			h.archiver.Stop()
+		} else if known.url == url {
+			h.archiver.ObserveArchivedIndex(known.archivedIndex)
+		}
 	}
 }
 
@@ -117,19 +134,35 @@ func (h *archiveHost) handleTick() {
 		h.archiver.HandleTick()
 		h.consensus.RetainLogAfter(h.archiver.GetArchivedIndex())
 	}
+	h.updateRecord()
 	h.expireWaiters()
 }
 
-func (h *archiveHost) fillStatus(status *peerpb.Status) {
-	if h.archiver != nil {
-		status.ArchiveUrl, status.ArchivedIndex = h.url, h.archiver.GetArchivedIndex()
+func (h *archiveHost) updateRecord() {
+	if h.archiver != nil && h.archiver.GetArchivedIndex() != 0 {
+		h.record.latest.url, h.record.latest.archivedIndex = h.url, h.archiver.GetArchivedIndex()
+	}
+	h.record.startDueWrite()
+	if h.isRecorded || h.archiver == nil || h.record.stored.url != h.url {
+		return
+	}
+	peerCount := h.statuses.countPeers(func(status *peerpb.Status) bool { return status.HasArchiveRecord && status.ArchiveUrl == h.url })
+	h.isRecorded = 1+peerCount >= platform.Majority
+	if h.isRecorded && h.IsLeading() {
+		h.HandleRelease(h.cutIndex, h.releasedIndex)
 	}
 }
+
+func (h *archiveHost) fillStatus(status *peerpb.Status) { h.record.fillStatus(status) }
 
 func (h *archiveHost) receiveStatus(status *peerpb.Status) {
 	if h.archiver != nil && status.ArchiveUrl == h.url {
 		h.archiver.ObserveArchivedIndex(status.ArchivedIndex)
 	}
+	if status.ArchiveSuccessor != "" && h.record.latest.successor == "" {
+		h.Halt(archive.SealError{Successor: status.ArchiveSuccessor})
+	}
+	h.updateRecord()
 }
 
 func (h *archiveHost) receivePoints(group int, frame *peerpb.Frame) {
@@ -238,12 +271,27 @@ func (h *archiveHost) AnnouncePoints(points []*archive.Point) {
 
 // HandleRelease implements archive.Host.
 func (h *archiveHost) HandleRelease(cutIndex, releasedIndex uint64) {
-	h.leadership.leader.ReleaseClaims(releasedIndex)
-	h.answerWaiters(cutIndex)
+	h.cutIndex, h.releasedIndex = cutIndex, releasedIndex
+	if h.isRecorded {
+		h.leadership.leader.ReleaseClaims(releasedIndex)
+		h.answerWaiters(cutIndex)
+	}
 }
 
 // Halt implements archive.Host.
 func (h *archiveHost) Halt(cause error) {
+	h.stopServing(cause)
+	if seal := (archive.SealError{}); errors.As(cause, &seal) {
+		h.record.latest.successor = seal.Successor
+		h.record.startDueWrite()
+		h.broadcastStatus()
+	}
+}
+
+func (h *archiveHost) stopServing(cause error) {
+	if h.archiver != nil {
+		h.archiver.Stop()
+	}
 	h.leadership.alarms.raiseAlarm(alarmLostState, permanentAlarmDuration, cause.Error())
 	h.leadership.stopLeading()
 }

@@ -111,13 +111,17 @@ func Open(config Config) (*Replica, error) {
 	if err == nil {
 		r.replayCheck, err = openReplayCheck(env, config.FileSystem, config.Directory)
 	}
+	var record *archiveRecord
+	if err == nil {
+		record, err = openArchiveRecord(env, config.FileSystem, config.Directory)
+	}
 	if err == nil {
 		err = r.openHistory()
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.consensus.Close())
 	}
-	r.createComponents(env)
+	r.createComponents(env, record)
 	r.createServices(env)
 	config.Loop.After(0, r.handleTick)
 	return r, nil
@@ -196,7 +200,7 @@ func (r *Replica) handleHistoryCorruption(cause error) {
 }
 
 // createComponents passes each component only earlier ones, so their references have no cycle.
-func (r *Replica) createComponents(env environment) {
+func (r *Replica) createComponents(env environment, record *archiveRecord) {
 	config, shardMap := &r.config, keyspace.NewInitialShardMap(r.config.GroupCount)
 	r.shardMap = newShardMapGuard(env, shardMap, r.machine, r.peers, config.StoreShardMap, config.ListTopologyConflicts)
 	r.leadership = newLeadership(env, r.consensus, r.history, r.shardMap, r.alarms, r.watchers)
@@ -208,7 +212,8 @@ func (r *Replica) createComponents(env environment) {
 		return !r.replayCheck.isPending() && r.divergence.hasPeerHash(index, hash)
 	})
 	r.replicator = newExecutableReplicator(env, r.executables, r.machine, r.statuses, r.divergence, r.leadership)
-	r.archive = newArchiveHost(env, config, r.consensus, r.machine, r.history, r.executables, r.peers, r.leadership)
+	r.archive = newArchiveHost(env, config, r.consensus, r.machine, r.history, r.executables, r.peers, r.leadership, r.statuses, record)
+	r.archive.broadcastStatus = r.broadcastStatus
 	r.configuration = newConfigurationManager(env, clusterid.GetOrigin(r.config.ClusterID), r.machine, r.history, r.statuses, r.leadership)
 	r.configuration.keepArchive = r.archive.keepUntilDetached
 	r.configuration.setFile(config.Endpoints, config.Fingerprints, config.Settings, config.Archive)

@@ -114,7 +114,7 @@ func TestBankAndLedgerAgreeAfterDisasters(t *testing.T) {
 	testkit.RequireNoError(t, d.client.WaitForArchive(t.Context()))
 	for disaster := range *disasterCount {
 		destroyedAt := d.destroyUnderLoad()
-		restoreDuration := d.restoreCluster()
+		restoreDuration := d.restoreCluster(destroyedAt)
 		lostInterval := d.repeatStarts(destroyedAt)
 		resumedAt := time.Now()
 		d.runOnCluster("restore", "resume")
@@ -224,14 +224,15 @@ func (d *disasterDrill) destroyUnderLoad() time.Time {
 }
 
 // restoreCluster returns the time from the plan to a commit.
-func (d *disasterDrill) restoreCluster() time.Duration {
+func (d *disasterDrill) restoreCluster(stopTime time.Time) time.Duration {
 	for _, id := range d.cluster.GetTopology().ListNodeIDs() {
 		testkit.RequireNoError(d, os.RemoveAll(d.cluster.GetPaths(id).DataDirectory))
 	}
 	startTime := time.Now()
 	d.config.Directory = d.TempDir()
 	planPath := filepath.Join(d.config.Directory, "plan.json")
-	d.runCommand("restore", "plan", d.config.Archive.URL, "--source-topology", d.cluster.GetTopologyPath(), "--output", d.config.Directory, "--source-stopped-at=now")
+	d.runCommand("restore", "plan", d.config.Archive.URL, "--source-topology", d.cluster.GetTopologyPath(), "--output", d.config.Directory,
+		"--source-stopped-at", stopTime.Format(time.RFC3339Nano))
 	if output := d.runCommand("restore", "seal", planPath, "--stop-source"); !strings.Contains(output, "The restore is exact") {
 		d.Fatalf("the restore needs a manual step:\n%s", output)
 	}

@@ -54,6 +54,15 @@ type archiveDrill struct {
 	config localcluster.Config
 	bank   idempotentBank
 	jobs   []string
+	// stopTime is the source's stop in the next plan.
+	stopTime time.Time
+}
+
+// waitForArchive lets a later plan take the present for the source's stop.
+func (d *archiveDrill) waitForArchive() {
+	d.Helper()
+	d.stopTime = time.Now()
+	d.requireNoError(d.client.WaitForArchive(d.ctx))
 }
 
 func (d *archiveDrill) getPlanPath() string { return filepath.Join(d.config.Directory, "plan.json") }
@@ -62,7 +71,8 @@ func (d *archiveDrill) planRestore(expectedText string, arguments ...string) {
 	d.Helper()
 	d.config.Directory = d.TempDir()
 	requireCommand(d.T, true, expectedText, append([]string{
-		"restore", "plan", d.config.Archive.URL, "--source-topology", d.cluster.GetTopologyPath(), "--output", d.config.Directory, "--source-stopped-at=now",
+		"restore", "plan", d.config.Archive.URL, "--source-topology", d.cluster.GetTopologyPath(), "--output", d.config.Directory,
+		"--source-stopped-at", d.stopTime.Format(time.RFC3339Nano),
 	}, arguments...)...)
 }
 
@@ -100,6 +110,7 @@ func (d *archiveDrill) destroyUnderLoad(paymentCount int) {
 		}
 	})
 	d.waitUntil("the bank has payments", func() bool { payments, _ := d.bank.listPayments(); return len(payments) >= paymentCount })
+	d.stopTime = time.Now()
 	for _, id := range d.cluster.GetTopology().ListNodeIDs() {
 		d.requireNoError(d.cluster.Kill(id))
 	}
@@ -135,7 +146,7 @@ func TestArchiveRestoresEachPaymentOnce(t *testing.T) {
 	d.startTransaction("cancelled", "pay", "cancelled")
 	d.requireCommand(true, "", "tx", "cancel", "cancelled")
 	d.requireOutcome("cancelled", "cancelled")
-	d.requireNoError(d.client.WaitForArchive(d.ctx))
+	d.waitForArchive()
 	d.requireCommand(true, "The archive's cut is at", "cluster", "status", "--wait")
 	d.planRestore("This rehearsal has the state of", "--rehearsal")
 	requireCommand(t, false, "is a rehearsal", "restore", "seal", d.getPlanPath(), "--stop-source")
@@ -160,7 +171,7 @@ func TestArchiveRestoresEachPaymentOnce(t *testing.T) {
 	d.requireOutcome("cancelled", "cancelled")
 
 	// A restore to an earlier time stops its running source, and gets the later payments from the archive.
-	d.requireNoError(d.client.WaitForArchive(d.ctx))
+	d.waitForArchive()
 	d.restoreNode(false, "has already run", 0, 0, t.TempDir())
 	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
 	for _, job := range []string{"first", "second"} {
@@ -168,7 +179,7 @@ func TestArchiveRestoresEachPaymentOnce(t *testing.T) {
 		d.submitJobs(job, "queue-"+job, job)
 		d.requireOutcome(job, "")
 	}
-	d.requireNoError(d.client.WaitForArchive(d.ctx))
+	d.waitForArchive()
 	d.planRestore("The restore is lossy", "--time", cutTime)
 	requireCommand(t, false, "pass --stop-source", "restore", "seal", d.getPlanPath())
 	requireCommand(t, true, "reprise restore orphans", "restore", "seal", d.getPlanPath(), "--stop-source")
@@ -196,7 +207,7 @@ func TestClientsKeepTheirCredentialsAfterARestoreFromTheArchive(t *testing.T) {
 		requireCommand(t, expectsSuccess, expectedText, "token", "revoke", "--subject", subject, "--address", d.cluster.GetClientAddresses()[0],
 			"--ca", filepath.Join(sourceCredentials, "ca.crt"), "--token-file", filepath.Join(sourceCredentials, "admin.token"))
 	}
-	d.requireNoError(d.client.WaitForArchive(d.ctx))
+	d.waitForArchive()
 	d.requireNoError(os.Rename(archiveDirectory, archiveDirectory+"-unreachable"))
 	revokeSubject(false, "failed_precondition: the revocation is in effect, but the archive has not stored it", "early")
 	d.requireNoError(os.Rename(archiveDirectory+"-unreachable", archiveDirectory))

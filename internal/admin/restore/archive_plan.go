@@ -21,7 +21,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-const planIDLength = 16
+const (
+	planIDLength = 16
+	// minSourceIdleTime is the time without an upload after which a source counts as stopped.
+	minSourceIdleTime = time.Minute
+)
 
 // ArchiveSource is the restore of one cut of an archive.
 type ArchiveSource struct {
@@ -177,7 +181,7 @@ func (s *ArchiveSource) Seal(stopsSource bool) error {
 	if err := s.selectCut(); err != nil {
 		return err
 	}
-	if age := time.Since(time.UnixMicro(s.plan.Cut.LastUploadTime)); age < archive.MaxUnarchivedDuration && !stopsSource {
+	if age := time.Since(time.UnixMicro(s.plan.Cut.LastUploadTime)); age < minSourceIdleTime && !stopsSource {
 		return fmt.Errorf("the archive has advanced %v ago, so its cluster may be running; pass --stop-source to stop it for good", max(0, age).Round(time.Second))
 	}
 	if err := archive.CheckStore(s.store); err != nil {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/platform/disk"
@@ -42,6 +43,7 @@ func (s directoryStore) Create(name string, content *io.SectionReader) error {
 		return err
 	}
 	defer os.Remove(file.Name())
+	s.inheritOwner(file.Name())
 	output, err := disk.OS{}.Open(file.Name())
 	if err := cmp.Or(err, file.Close()); err != nil {
 		return err
@@ -70,7 +72,19 @@ func (s directoryStore) makeDirectory(path string) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	s.inheritOwner(path)
 	return disk.OS{}.SyncDirectory(filepath.Dir(path))
+}
+
+// inheritOwner gives what a superuser creates to the owner of root, so that a command of the operator does not lock the nodes out.
+func (s directoryStore) inheritOwner(path string) {
+	if os.Geteuid() != 0 {
+		return
+	}
+	if information, err := os.Stat(s.root); err == nil {
+		owner := information.Sys().(*syscall.Stat_t)
+		_ = os.Lchown(path, int(owner.Uid), int(owner.Gid)) // A file system that refuses it assigns the owners itself.
+	}
 }
 
 func (s directoryStore) Open(name string) (io.ReadCloser, error) {
@@ -79,6 +93,17 @@ func (s directoryStore) Open(name string) (io.ReadCloser, error) {
 		return nil, cmp.Or(s.checkRoot(), err)
 	}
 	return file, nil
+}
+
+// HasObject opens the file, because an NFS client may answer a stat from its cache.
+func (s directoryStore) HasObject(name string) (bool, error) {
+	file, err := s.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, file.Close()
 }
 
 // List syncs the directory, because a caller may rely on an object whose writer has not done that yet.

@@ -29,6 +29,11 @@ func (s WitnessedStore) Open(name string) (io.ReadCloser, error) {
 	return s.selectStore(name).Open(name)
 }
 
+// HasObject implements platform.ObjectStore.
+func (s WitnessedStore) HasObject(name string) (bool, error) {
+	return s.selectStore(name).HasObject(name)
+}
+
 // Delete implements platform.ObjectStore.
 func (s WitnessedStore) Delete(name string) error { return s.selectStore(name).Delete(name) }
 

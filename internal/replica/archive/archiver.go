@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/executables"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 	// MaxLag is the lag at which the archive counts as failed.
 	MaxLag = 10 * time.Second
 	// detachTimeout is how long a leader tries to mark an archive as abandoned before it continues without the mark. It exceeds
-	// MaxUnarchivedDuration, by which a restore then knows that the archive is outdated.
+	// maxGroupSilence, by which a restore then knows that the archive is outdated.
 	detachTimeout = 5 * time.Minute
 )
 
@@ -76,8 +77,9 @@ type Archiver struct {
 	// latest follows the last committed entry. ended has the unarchived ends of epochs before it.
 	latest *Point
 	ended  []*Point
-	// tail is the last segment, if the last attempt has read or created one.
-	tail *Header
+	// tail is the last segment, if the last attempt has read or created one. That attempt ended at tailTime.
+	tail                        *Header
+	tailTime, nextSealCheckTime time.Duration
 	// archivedIndex is the last entry that any replica has seen in the archive. It last grew at progressTime.
 	archivedIndex uint64
 	progressTime  time.Duration
@@ -101,7 +103,7 @@ type detachment struct {
 func NewArchiver(config Config) *Archiver {
 	return &Archiver{
 		Config: config, cut: cutTracker{self: config.Group.Number}, progressTime: config.Loop.Now(), snapshots: snapshotUploader{Config: config},
-		writer: &logWriter{Group: config.Group, url: config.URL, fileSystem: config.FileSystem, readLog: config.ReadLog, storedExecutables: map[string]bool{}},
+		writer: &logWriter{Group: config.Group, url: config.URL, fileSystem: config.FileSystem, readLog: config.ReadLog, storedExecutables: map[executables.Digest]bool{}},
 	}
 }
 
@@ -161,7 +163,12 @@ func (a *Archiver) HandleTick() {
 		a.termStartTime = cmp.Or(a.termStartTime, a.latest.Time)
 		a.startUpload(a.ended)
 		a.pollSilentGroups()
-		a.snapshots.handleTick(a.tail.GetSequence(), a.cut.own, a.latest.Time, errors.Is(a.failure, errNeedsSnapshot))
+		// A store without this group's log may be another one, which must get no snapshot and lose no object.
+		if errors.Is(a.failure, errLostLog) {
+			a.snapshots.archivedIndex, a.snapshots.historySequence = 0, 0
+		} else if a.tail != nil || a.failure != nil {
+			a.snapshots.handleTick(logStatus{a.tail.GetSequence(), a.failure, a.latest, a.cut.own, a.cut.storedIndexes})
+		}
 		return
 	}
 	a.termStartTime, a.cut = 0, cutTracker{self: a.cut.self}
@@ -187,8 +194,11 @@ func (a *Archiver) startUpload(points []*Point) {
 		bypassesCut: a.cut.getStallDuration(startTime) >= bypassDelay, uploadTime: wallTime.UnixMicro(), storedIndexes: slices.Clone(a.cut.storedIndexes),
 	}
 	// Retention may have freed the sequence after an older tail.
-	if a.Lease.IsValid() {
+	if startTime-a.tailTime < LeaseDuration {
 		request.tail = a.tail
+	}
+	if startTime >= a.nextSealCheckTime {
+		request.checksSealMark, a.nextSealCheckTime = true, startTime+sealCheckInterval
 	}
 	a.Loop.Submit(platform.QueueArchiveLog, func() func() {
 		tail, isCreated, err := a.writer.appendSegment(request)
@@ -205,7 +215,11 @@ func (a *Archiver) startUpload(points []*Point) {
 }
 
 func (a *Archiver) finishUpload(tail *Header, err error) {
-	if err != nil && a.failure == nil && !errors.Is(err, errNeedsSnapshot) {
+	isLost := errors.Is(err, errLostLog)
+	if isLost {
+		a.Lease.SetExpiryTime(0, time.Time{}) // The lost part may have the released claims.
+	}
+	if err != nil && a.failure == nil && !errors.Is(err, errNeedsSnapshot) || isLost && !errors.Is(a.failure, errLostLog) {
 		a.Logger.Warn("cannot upload the log to the archive; retrying", "error", err)
 	}
 	a.isUploading, a.failure, a.tail = false, err, nil
@@ -216,7 +230,7 @@ func (a *Archiver) finishUpload(tail *Header, err error) {
 	if err != nil {
 		return
 	}
-	a.tail = tail
+	a.tail, a.tailTime = tail, a.Loop.Now()
 	a.ObserveArchivedIndex(tail.LastIndex)
 	a.Host.AnnouncePoints(tail.Points)
 	a.ReceivePoints(a.Group.Number, tail.Points)
@@ -263,6 +277,8 @@ func (a *Archiver) IsCutOff() bool {
 // FindFault returns the cause of a leader's alarm, or nil.
 func (a *Archiver) FindFault() error {
 	switch lag := a.GetLag().Round(time.Second); {
+	case errors.Is(a.failure, errLostLog):
+		return fmt.Errorf("requests with effects wait, because %w", a.failure)
 	case a.cut.getStallDuration(a.Loop.Now()) >= bypassDelay && a.Lease.IsValid():
 		return fmt.Errorf("the archive lacks the latest log of another group, so a restore would lose %v and hold the requests with effects", lag)
 	case lag < MaxLag:
@@ -283,13 +299,13 @@ func (a *Archiver) RequestDetachment() (mayDetach bool) {
 	detach.lastRequestTime = now
 	if !detach.isMarking && !detach.isMarked {
 		detach.isMarking = true
+		archivedIndex := a.archivedIndex
 		a.Loop.Submit(platform.QueueArchiveRead, func() func() {
 			err := a.Group.markAbandoned()
-			// A restore that has sealed the log before the mark may have missed it.
-			_, successor, tailErr := a.Group.ReadTail()
-			return func() {
-				detach.isMarking, detach.isMarked = false, err == nil && (tailErr == nil || isDamage(tailErr)) && successor == ""
-			}
+			// A restore that has sealed the log before the mark may have missed it. A shorter log may be that of another store.
+			tail, successor, tailErr := a.Group.ReadTail()
+			isSameStore := isDamage(tailErr) || tailErr == nil && tail.GetLastIndex() >= archivedIndex
+			return func() { detach.isMarking, detach.isMarked = false, err == nil && isSameStore && successor == "" }
 		})
 	}
 	return detach.isMarked || now-max(detach.startTime, a.progressTime) >= detachTimeout

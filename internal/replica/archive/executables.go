@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/executables"
 )
 
@@ -23,36 +24,41 @@ func (t Timeline) getExecutableName(digest executables.Digest) string {
 
 func (w *logWriter) uploadExecutables(required []Executable) error {
 	for _, executable := range required {
-		name := w.getExecutableName(executable.Digest)
-		if w.storedExecutables[name] {
+		if w.storedExecutables[executable.Digest] {
 			continue
 		}
-		isStored, err := hasObject(w.Store, name)
-		if err == nil && !isStored {
-			err = w.uploadExecutable(name, executable.Path)
+		if err := w.ensureExecutable(w.fileSystem, executable); err != nil {
+			return err
 		}
-		if err != nil {
-			return fmt.Errorf("upload the executable of deployment %.6x: %w", executable.Digest[:], err)
-		}
-		w.storedExecutables[name] = true
+		w.storedExecutables[executable.Digest] = true
 	}
 	return nil
 }
 
-func (w *logWriter) uploadExecutable(name, path string) error {
+// ensureExecutable uploads executable unless the store has it.
+func (t Timeline) ensureExecutable(fileSystem platform.FileSystem, executable Executable) error {
+	name := t.getExecutableName(executable.Digest)
+	isStored, err := t.Store.HasObject(name)
+	if err == nil && !isStored {
+		err = t.uploadExecutable(fileSystem, name, executable.Path)
+	}
+	if err != nil {
+		return fmt.Errorf("upload the executable of deployment %.6x: %w", executable.Digest[:], err)
+	}
+	return nil
+}
+
+func (t Timeline) uploadExecutable(fileSystem platform.FileSystem, name, path string) error {
 	if path == "" {
 		return errors.New("this node has not stored it yet")
 	}
-	if err := executables.VerifyContent(w.fileSystem, path); err != nil {
-		return err
-	}
-	file, err := w.fileSystem.OpenReadOnly(path)
+	file, err := fileSystem.OpenReadOnly(path)
 	if err != nil {
 		return err
 	}
 	size, err := file.Size()
 	if err == nil {
-		err = ignoreExisting(w.Store.Create(name, io.NewSectionReader(file, 0, size)))
+		err = createVerified(t.Store, name, io.NewSectionReader(file, 0, size), func() error { return executables.VerifyContent(fileSystem, path) })
 	}
 	return errors.Join(err, file.Close())
 }

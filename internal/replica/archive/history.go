@@ -1,8 +1,11 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -56,9 +59,22 @@ func (g Group) selectHistory(lastSequence uint64) (selected []historyPart, err e
 		}
 	}
 	if err == nil && nextSequence <= lastSequence {
-		err = fmt.Errorf("the archive's object %s/%020d-* is missing", g.getName(historyDirectory), nextSequence)
+		err = newMissingError(g.getName(historyDirectory, fmt.Sprintf("%020d-*", nextSequence)))
 	}
 	return selected, err
+}
+
+// listHistoryGaps returns the blocks of whole that no part has.
+func (g Group) listHistoryGaps(whole historyPart) (gaps []historyPart, err error) {
+	parts, err := g.listHistory()
+	nextSequence := whole.firstSequence
+	for _, part := range append(parts, historyPart{firstSequence: whole.lastSequence + 1}) {
+		if lastSequence := min(part.firstSequence-1, whole.lastSequence); nextSequence <= lastSequence {
+			gaps = append(gaps, historyPart{nextSequence, lastSequence, whole.time})
+		}
+		nextSequence = max(nextSequence, part.lastSequence+1)
+	}
+	return gaps, err
 }
 
 // CopyHistory writes the blocks up to lastSequence to output, each preceded by its length.
@@ -74,8 +90,13 @@ func (g Group) CopyHistory(lastSequence uint64, output io.Writer) error {
 	defer decoder.Close()
 	nextSequence := uint64(1)
 	var decoded, selected []byte
-	for _, part := range parts {
+	for len(parts) > 0 {
 		var blocks [][]byte
+		part := parts[0]
+		parts = parts[1:]
+		if part.lastSequence < nextSequence {
+			continue
+		}
 		err := readObject(g.Store, g.getHistoryName(part), func(content io.Reader) error {
 			compressed, err := io.ReadAll(content)
 			if err == nil {
@@ -89,6 +110,13 @@ func (g Group) CopyHistory(lastSequence uint64, output io.Writer) error {
 			}
 			return err
 		})
+		if errors.Is(err, fs.ErrNotExist) {
+			// The retention of a running source replaces parts.
+			if present, listErr := g.selectHistory(lastSequence); listErr == nil && !slices.Contains(present, part) {
+				parts = present
+				continue
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/executables"
 )
 
 const maxSegmentBytes = 16 << 20
@@ -21,7 +22,16 @@ var (
 	ErrLostState = errors.New("the archive has commits that this group lacks")
 
 	errNeedsSnapshot = errors.New("the archive needs a snapshot first, which is being uploaded")
+	errLostLog       = errors.New("the store lacks a part of this group's log; all nodes must share it, and one that has lost objects needs a new url")
 )
+
+// markLostLog makes an error about an object match errLostLog.
+func markLostLog(err error) error {
+	if isDamage(err) {
+		return fmt.Errorf("%w: %w", errLostLog, err)
+	}
+	return err
+}
 
 // LogReader is consensus.Client.ReadStoredEntries.
 type LogReader func(firstIndex, lastIndex, maxBytes uint64) ([][]byte, error)
@@ -33,8 +43,8 @@ type logWriter struct {
 	fileSystem     platform.FileSystem
 	readLog        LogReader
 	isStoreChecked bool
-	// storedExecutables is a cache, by name.
-	storedExecutables map[string]bool
+	// storedExecutables is a cache.
+	storedExecutables map[executables.Digest]bool
 }
 
 type appendRequest struct {
@@ -45,16 +55,19 @@ type appendRequest struct {
 	// storedIndexes has a stored entry of each group, or zero.
 	storedIndexes []uint64
 	// points is not empty. The segment ends at the last one, or at maxSegmentBytes.
-	points      []*Point
-	executables []Executable
-	bypassesCut bool
-	uploadTime  int64
+	points                      []*Point
+	executables                 []Executable
+	bypassesCut, checksSealMark bool
+	uploadTime                  int64
 }
 
 // appendSegment returns the end of the archived log. It creates no segment if that has all of request.points.
 func (w *logWriter) appendSegment(request appendRequest) (tail *Header, isCreated bool, err error) {
 	tail, lastIndex := request.tail, getLast(request.points).Index
-	if tail == nil {
+	if tail == nil || request.checksSealMark {
+		err = w.checkSealMark()
+	}
+	if tail == nil && err == nil {
 		tail, err = w.findTail(request)
 	}
 	if err != nil || tail.GetLastIndex() >= lastIndex {
@@ -62,7 +75,8 @@ func (w *logWriter) appendSegment(request appendRequest) (tail *Header, isCreate
 	}
 	firstIndex, entries, err := w.readNextEntries(tail, lastIndex)
 	if err == nil && tail == nil {
-		err = w.checkTimelineIsUnsealed()
+		// The group's first snapshot exists now. Seal lists the groups after its mark, so it finds an added group, or that finds the mark.
+		err = w.checkSealMark()
 	}
 	if err == nil {
 		err = w.uploadExecutables(request.executables)
@@ -107,9 +121,7 @@ func mergeIndexes(first, second []uint64) []uint64 {
 func (w *logWriter) findTail(request appendRequest) (*Header, error) {
 	tail, successor, err := w.readConfirmedTail()
 	if successor != "" {
-		return nil, newSealError(successor)
-	} else if isDamage(err) {
-		return nil, fmt.Errorf("%w; an archive that has lost objects needs a new url", err)
+		return nil, SealError{successor}
 	} else if err != nil {
 		return nil, err
 	}
@@ -117,8 +129,8 @@ func (w *logWriter) findTail(request appendRequest) (*Header, error) {
 		return nil, fmt.Errorf("%w: restart the nodes of group %d with their original disks, or restore the cluster", ErrLostState, w.Number)
 	}
 	if tail.GetLastIndex() < request.archivedIndex {
-		return nil, fmt.Errorf("the archived log ends at entry %d, but has had entry %d; all nodes must share the store, "+
-			"and one that has lost objects needs a new url", tail.GetLastIndex(), request.archivedIndex)
+		_ = w.markReachedIndex(request.archivedIndex) // The next attempt repeats it.
+		return nil, fmt.Errorf("%w: it ends at entry %d, but has had entry %d", errLostLog, tail.GetLastIndex(), request.archivedIndex)
 	}
 	if isAbandoned, err := w.isAbandoned(); err != nil || isAbandoned {
 		return nil, cmp.Or(err, errors.New("the cluster has run without this archive in between, and needs a new url"))
@@ -128,20 +140,6 @@ func (w *logWriter) findTail(request appendRequest) (*Header, error) {
 		w.isStoreChecked = err == nil
 	}
 	return tail, err
-}
-
-func newSealError(successor string) error {
-	return fmt.Errorf("%w for cluster %q, so this cluster has stopped for good", ErrSealed, successor)
-}
-
-// checkTimelineIsUnsealed follows a group's first snapshot. Seal lists the groups after it has sealed group 0, so it either
-// finds an added group, or that group finds the seal.
-func (w *logWriter) checkTimelineIsUnsealed() error {
-	_, successor, err := w.GetGroup(0).ReadTail()
-	if successor != "" {
-		return newSealError(successor)
-	}
-	return err
 }
 
 // isForeign reports whether tail ends another log than the one that has own. Time never decreases within a log.

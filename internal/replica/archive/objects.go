@@ -102,6 +102,18 @@ func createObject(store platform.ObjectStore, name string, content []byte) error
 	return store.Create(name, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))))
 }
 
+// createVerified stores a local file unless the name is taken. It calls verify before and after, and deletes a damaged copy.
+func createVerified(store platform.ObjectStore, name string, content *io.SectionReader, verify func() error) error {
+	if err := verify(); err != nil {
+		return err
+	}
+	createErr := ignoreExisting(store.Create(name, content))
+	if err := verify(); err != nil {
+		return errors.Join(err, store.Delete(name))
+	}
+	return createErr
+}
+
 func ignoreExisting(err error) error {
 	if errors.Is(err, fs.ErrExist) {
 		return nil
@@ -134,12 +146,13 @@ func readChecksummed(store platform.ObjectStore, name string) (payload []byte, e
 	return payload, err
 }
 
-func hasObject(store platform.ObjectStore, name string) (bool, error) {
-	err := readObject(store, name, func(io.Reader) error { return nil })
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+// checkObject returns the error of readObject if the object is missing.
+func checkObject(store platform.ObjectStore, name string) error {
+	exists, err := store.HasObject(name)
+	if err == nil && !exists {
+		return newMissingError(name)
 	}
-	return err == nil, err
+	return err
 }
 
 // listNumbers returns the names in a directory that are numbers. They have equal lengths, so they ascend.

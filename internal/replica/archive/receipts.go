@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -17,8 +20,8 @@ import (
 //
 // An exact restore needs these receipts as a proof that each log is complete. If one group loses segments together with their
 // receipts, the StoredIndexes of another group's next segment reveal it. A store that returns to an earlier state has the
-// content of an earlier disaster, so only receipts in a second store, the witness, can reveal that.
-const receiptDirectory = platform.WitnessDirectory
+// content of an earlier disaster, so only a replica's next upload, or receipts in a second store, the witness, can reveal that.
+const receiptDirectory, reachedDirectory = platform.WitnessDirectory, "reached"
 
 func (g Group) getReceiptName(elements ...string) string {
 	return g.getSharedName(receiptDirectory, groupPrefix+strconv.Itoa(g.Number), path.Join(elements...))
@@ -28,33 +31,66 @@ func (g Group) getSegmentReceiptName(sequence uint64) string {
 	return g.getReceiptName(logDirectory, formatSequence(sequence))
 }
 
+func encodeReceipt(header *Header) []byte {
+	return wire.Encode(&Header{Sequence: header.Sequence, Successor: header.Successor, LastIndex: header.LastIndex})
+}
+
 // confirmSegment creates the receipt of a stored segment or seal. It fails if the sequence has had another one.
+//
+// A successful creation does not prove that the store is still the same, and complete. So a segment gets its receipt only if its
+// predecessor exists afterwards. Otherwise it stays without one, as evidence for a restore, and no replica continues after it.
 func (g Group) confirmSegment(header *Header) error {
-	name := g.getSegmentReceiptName(header.Sequence)
-	receipt := wire.Encode(&Header{Sequence: header.Sequence, Successor: header.Successor, LastIndex: header.LastIndex})
-	if err := createObject(g.Store, name, disk.EncodeChecksummed(objectVersion, receipt)); !errors.Is(err, fs.ErrExist) {
-		return err
+	if header.Successor == "" && header.Sequence > 1 {
+		if err := checkObject(g.Store, g.getSegmentName(header.Sequence-1)); err != nil {
+			return markLostLog(err)
+		}
 	}
-	switch stored, err := readChecksummed(g.Store, name); {
-	case err == nil && string(stored) != string(receipt):
-		return newDamageError("the archive's object %s has replaced a lost one", g.getSegmentName(header.Sequence))
+	err := createObject(g.Store, g.getSegmentReceiptName(header.Sequence), disk.EncodeChecksummed(objectVersion, encodeReceipt(header)))
+	if errors.Is(err, fs.ErrExist) {
+		_, err = g.checkReceipt(header)
+	}
+	return err
+}
+
+// checkReceipt returns an error if the receipt for the sequence of header belongs to another segment.
+func (g Group) checkReceipt(header *Header) (exists bool, err error) {
+	switch stored, err := readChecksummed(g.Store, g.getSegmentReceiptName(header.Sequence)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return false, nil
+	case err == nil && !bytes.Equal(stored, encodeReceipt(header)):
+		return true, markLostLog(newDamageError("the archive's object %s has replaced a lost one", g.getSegmentName(header.Sequence)))
 	case isDamage(err): // The name suffices for a restore.
-		return nil
+		return true, nil
 	default:
-		return err
+		return true, err
 	}
 }
 
 // readConfirmedTail is ReadTail for a replica. The uploader of the tail may have failed before its receipt.
 func (g Group) readConfirmedTail() (tail *Header, successor string, err error) {
 	tail, successor, err = g.ReadTail()
-	if err == nil && tail != nil && successor == "" {
+	if err != nil || tail == nil || successor != "" {
+		return nil, successor, markLostLog(err)
+	}
+	hasReceipt, err := g.checkReceipt(tail)
+	if err == nil && !hasReceipt {
 		err = g.confirmSegment(tail)
 	}
 	if err != nil {
-		return nil, successor, err
+		return nil, "", err
 	}
-	return tail, successor, nil
+	return tail, "", nil
+}
+
+// markReachedIndex tells a restore that the log has had the entry at index, which a replica has found missing.
+func (g Group) markReachedIndex(index uint64) error {
+	return ignoreExisting(createObject(g.Store, g.getReceiptName(reachedDirectory, fmt.Sprintf("%020d", index)), []byte{0}))
+}
+
+// readReachedIndex returns the highest argument of markReachedIndex, or zero.
+func (g Group) readReachedIndex() (uint64, error) {
+	indexes, err := listNumbers(g.Store, g.getReceiptName(reachedDirectory))
+	return slices.Max(append(indexes, 0)), err
 }
 
 // hasCurrentReceipts reports whether the receipts would reveal the loss of a segment after tail. Each segment follows the receipt
@@ -63,10 +99,10 @@ func (g Group) hasCurrentReceipts(tail *Header) (bool, error) {
 	if tail.GetSequence() <= 1 {
 		return true, nil
 	}
-	if exists, err := hasObject(g.Store, g.getSegmentReceiptName(tail.Sequence-1)); exists || err != nil {
+	if exists, err := g.Store.HasObject(g.getSegmentReceiptName(tail.Sequence - 1)); exists || err != nil {
 		return exists, err
 	}
-	return hasObject(g.Store, g.getSegmentReceiptName(tail.Sequence)) // Retention may have deleted the predecessor.
+	return g.Store.HasObject(g.getSegmentReceiptName(tail.Sequence)) // Retention may have deleted the predecessor.
 }
 
 // findLastSequence returns the highest sequence that a segment or a seal has had, or zero. Its object may be missing.
@@ -87,8 +123,8 @@ func (g Group) markAbandoned() error {
 }
 
 func (g Group) isAbandoned() (bool, error) {
-	if isMarked, err := hasObject(g.Store, g.getName(abandonedName)); isMarked || err != nil {
+	if isMarked, err := g.Store.HasObject(g.getName(abandonedName)); isMarked || err != nil {
 		return isMarked, err
 	}
-	return hasObject(g.Store, g.getReceiptName(abandonedName))
+	return g.Store.HasObject(g.getReceiptName(abandonedName))
 }

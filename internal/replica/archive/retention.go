@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 )
@@ -31,6 +32,16 @@ func (g Group) deleteObsoleteObjects(cutIndex uint64, expiryTime int64) error {
 		g.deleteSegmentsBefore(oldest.Point.Index))
 }
 
+// readCutPoint returns the group's point in the store's latest cut, or nil.
+func (g Group) readCutPoint() (*Point, error) {
+	scan, err := scanTails(g.Timeline)
+	if err != nil {
+		return nil, err
+	}
+	cut, err := scan.findCut(math.MaxInt64)
+	return cut.getPoint(g.Number), err
+}
+
 func (g Group) deleteListed(directory string, isObsolete func(name string) bool) error {
 	names, err := g.Store.List(g.getName(directory))
 	names = slices.DeleteFunc(names, func(name string) bool { return !isObsolete(name) })
@@ -43,7 +54,7 @@ func (g Group) deleteListed(directory string, isObsolete func(name string) bool)
 	return err
 }
 
-// deleteSegmentsBefore keeps the segment that has the entry at index, and the last one.
+// deleteSegmentsBefore keeps the segment that has the entry at index, and the last two, which confirmSegment needs.
 func (g Group) deleteSegmentsBefore(index uint64) error {
 	tail, _, tailErr := g.ReadTail()
 	sequence, err := g.findFirstSequence()
@@ -51,7 +62,7 @@ func (g Group) deleteSegmentsBefore(index uint64) error {
 		return cmp.Or(err, tailErr)
 	}
 	keptSequence, err := g.searchSegments(sequence, tail.Sequence, func(header *Header) bool { return header.LastIndex >= index })
-	for firstSequence := sequence; err == nil && sequence < min(keptSequence, tail.Sequence); sequence++ {
+	for firstSequence := sequence; err == nil && sequence < min(keptSequence, tail.Sequence-1); sequence++ {
 		if sequence == firstSequence+maxDeletionCount {
 			return errRetentionIncomplete
 		}

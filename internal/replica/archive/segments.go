@@ -62,11 +62,13 @@ func (g Group) createSegment(header *Header, entries [][]byte) error {
 }
 
 func decodeHeader(content io.Reader, sequence uint64) (*Header, error) {
-	var length [headerLengthBytes]byte
-	if _, err := io.ReadFull(content, length[:]); err != nil {
-		return nil, fmt.Errorf("its header is incomplete: %w", err)
+	length, err := io.ReadAll(io.LimitReader(content, headerLengthBytes))
+	if err != nil {
+		return nil, err
+	} else if len(length) < headerLengthBytes {
+		return nil, newDamageError("its header is incomplete")
 	}
-	encoded, err := io.ReadAll(io.LimitReader(content, int64(binary.LittleEndian.Uint32(length[:]))))
+	encoded, err := io.ReadAll(io.LimitReader(content, int64(binary.LittleEndian.Uint32(length))))
 	if err == nil {
 		encoded, _, err = disk.DecodeChecksummed(encoded, objectVersion)
 	}
@@ -173,26 +175,6 @@ func (g Group) ReadTail() (tail *Header, successor string, err error) {
 	return nil, successor, err
 }
 
-// sealLog ends the log, unless it has a seal. It reads no segment while it competes with an uploader, so it may add a second seal.
-func (g Group) sealLog(successor string) error {
-	sequence, err := g.findLastSequence()
-	if err != nil {
-		return err
-	}
-	if last, _ := g.readHeader(sequence); last.GetSuccessor() != "" {
-		return g.confirmSegment(last)
-	}
-	seal := &Header{Sequence: sequence, Successor: successor}
-	for err = fs.ErrExist; errors.Is(err, fs.ErrExist); {
-		seal.Sequence++
-		err = g.createSegment(seal, nil)
-	}
-	if err != nil {
-		return err
-	}
-	return g.confirmSegment(seal)
-}
-
 // searchSegments returns the first sequence up to lastSequence whose header satisfies a monotonic condition, or the next
 // one. An unreadable segment counts like its successor, so that damage affects only the callers that need that segment.
 func (g Group) searchSegments(firstSequence, lastSequence uint64, condition func(*Header) bool) (sequence uint64, err error) {
@@ -212,5 +194,5 @@ func (g Group) searchSegments(firstSequence, lastSequence uint64, condition func
 
 // isDamage reports whether err concerns one object, and not the access to the store.
 func isDamage(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, platform.ErrCorrupt) || errors.Is(err, io.EOF)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, platform.ErrCorrupt)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path"
 	"slices"
 	"time"
 
@@ -14,8 +13,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// MaxUnarchivedDuration is how long before the source's stop an archive may end and still count as complete.
-const MaxUnarchivedDuration = time.Minute
+// maxGroupSilence is how long before the source's stop one group's log may end and still count as complete. The latest log has
+// only MaxLag, because no later segment records its end.
+const maxGroupSilence = time.Minute
 
 // Target describes a restore. Its times are in microseconds since the Unix epoch.
 type Target struct {
@@ -70,35 +70,6 @@ func (s *Selection) GetTimes() (earliestTime, latestTime int64) {
 // FormatTime converts a time of the archive for a message.
 func FormatTime(micros int64) string {
 	return time.UnixMicro(micros).UTC().Format("2006-01-02T15:04:05.000Z")
-}
-
-// Seal ends the log of each group in every possible source of a restore, so that none of them can release another claim.
-func Seal(store platform.ObjectStore, clusterID string) error {
-	// Of two concurrent restores, at least one finds the other's timeline.
-	if err := ignoreExisting(createObject(store, Timeline{store, clusterID}.getSharedName(reservationName), []byte{0})); err != nil {
-		return err
-	}
-	timelines, err := ListTimelines(store, clusterid.GetOrigin(clusterID))
-	if err != nil {
-		return err
-	}
-	for _, timeline := range timelines {
-		if timeline.ClusterID != clusterID {
-			err = errors.Join(err, timeline.sealGroups(clusterID))
-		}
-	}
-	return err
-}
-
-func (t Timeline) sealGroups(successor string) error {
-	if err := t.GetGroup(0).sealLog(successor); err != nil {
-		return err
-	}
-	groupCount, err := t.CountGroups()
-	for group := 1; err == nil && group < groupCount; group++ {
-		err = t.GetGroup(group).sealLog(successor)
-	}
-	return err
 }
 
 // SelectCut returns the latest cut for target, and checks that its objects exist. It changes nothing. Only after Seal is the
@@ -156,13 +127,12 @@ func SelectCut(store platform.ObjectStore, target Target) (*Selection, error) {
 // findLossCause sets LossCause, HasAllRequests and LastUploadTime.
 func (s *Selection) findLossCause(scans []*timelineScan, target Target) error {
 	earliestTime, _ := s.GetTimes()
-	var endTime int64
 	var hasOrphans bool
 	for _, scan := range scans {
 		latestCut := scan.latestCut
 		for number, group := range scan.groups {
 			lastTime := group.tail.GetLastPoint().GetTime()
-			s.LastUploadTime, endTime = max(s.LastUploadTime, group.tail.GetUploadTime()), max(endTime, lastTime)
+			s.LastUploadTime = max(s.LastUploadTime, group.tail.GetUploadTime())
 			if scan.ClusterID != s.SourceID && lastTime < earliestTime && (group.tail != nil || group.damage == nil) {
 				continue // The source has inherited the holds for a predecessor.
 			}
@@ -193,9 +163,9 @@ func (s *Selection) findLossCause(scans []*timelineScan, target Target) error {
 				hasOrphans = true
 			}
 		}
-	}
-	if target.StopTime-endTime > MaxUnarchivedDuration.Microseconds() {
-		s.LossCause = fmt.Sprintf("the archive ends at %s, more than %v before the source stopped", FormatTime(endTime), MaxUnarchivedDuration)
+		if scan.ClusterID == s.SourceID {
+			s.LossCause = cmp.Or(s.LossCause, scan.findLateEnd(target.StopTime))
+		}
 	}
 	s.HasAllRequests = s.LossCause == ""
 	if hasOrphans && s.HasAllRequests {
@@ -215,35 +185,14 @@ func (g *groupScan) selectObjects(point *Point, selection *Selection) error {
 	case snapshot.FormatVersion != formatversion.Latest:
 		return fmt.Errorf("the cut has format version %d; restore it with release %s", snapshot.FormatVersion, snapshot.Release)
 	}
-	firstSequence, firstErr := g.searchSegments(g.firstSequence, g.lastSequence, func(h *Header) bool { return h.LastIndex > snapshot.Point.Index })
-	lastSequence, lastErr := g.searchSegments(g.firstSequence, g.lastSequence, func(h *Header) bool { return h.LastIndex >= point.Index })
+	lastSequence, err := g.searchSegments(g.firstSequence, g.lastSequence, func(h *Header) bool { return h.LastIndex >= point.Index })
+	if err != nil {
+		return err
+	}
+	firstSequence, err := g.checkObjects(snapshot, g.firstSequence, lastSequence)
 	selection.Groups = append(selection.Groups, GroupSelection{Point: point, SnapshotNumber: snapshot.Number, FirstSequence: firstSequence, LastSequence: lastSequence})
 	selection.URL, selection.InitialGroupCount = g.tail.Url, int(snapshot.InitialGroupCount)
 	selection.ResultRetention = max(selection.ResultRetention, snapshot.ResultRetention)
-	_, historyErr := g.selectHistory(snapshot.Point.HistorySequence)
-	return cmp.Or(firstErr, lastErr, historyErr, g.checkFiles(snapshot), g.checkSegments(firstSequence, lastSequence))
-}
-
-func (g Group) checkFiles(snapshot *Snapshot) error {
-	names, err := g.Store.List(g.getName(fileDirectory))
-	for _, file := range snapshot.Files {
-		if _, exists := slices.BinarySearch(names, file.Name); err == nil && !exists {
-			err = newMissingError(g.getName(fileDirectory, file.Name))
-		}
-	}
-	return err
-}
-
-func (g Group) checkSegments(firstSequence, lastSequence uint64) (err error) {
-	var offsets []uint64
-	for sequence := firstSequence; err == nil && sequence <= lastSequence; sequence++ {
-		if sequence == firstSequence || sequence%segmentsPerDirectory == 0 {
-			offsets, err = listNumbers(g.Store, path.Dir(g.getSegmentName(sequence)))
-		}
-		if _, exists := slices.BinarySearch(offsets, sequence%segmentsPerDirectory); err == nil && !exists {
-			err = newMissingError(g.getSegmentName(sequence))
-		}
-	}
 	return err
 }
 

@@ -20,14 +20,21 @@ const (
 	retentionRunCount = 32
 	// retentionMargin covers the difference between the times of a cut's points, and the delay with which results expire.
 	retentionMargin = time.Minute
+	// minSnapshotsPerRetention lets the retention delete the segments of an idle group.
+	minSnapshotsPerRetention = 4
+	// A verification follows the previous one after maxVerificationInterval, or after a multiple of its duration if that is longer.
+	maxVerificationInterval = 10 * time.Second
+	verificationPauseFactor = 10
 )
 
 var errStopped = errors.New("the replica no longer leads, or uses another archive")
 
-// snapshotUploader uploads each snapshot of a leader, and applies the retention. It runs one such task at a time.
+// snapshotUploader uploads each snapshot of a leader, verifies that a restore finds its objects, and applies the retention. It runs
+// one such task at a time.
 type snapshotUploader struct {
 	Config
 	isStopped, isBusy, wasLastTaskRetention bool
+	files                                   fileUploader
 	// archivedIndex is that of the last local snapshot that needs no upload.
 	archivedIndex uint64
 	// historySequence is a block up to which the history is archived.
@@ -37,26 +44,46 @@ type snapshotUploader struct {
 	// failure is that of the last upload.
 	failure                                                   error
 	retryDelay, retryTime, nextRequestTime, lastRetentionTime time.Duration
+
+	// loss names an object that a new snapshot must replace. peerLoss concerns the log of checkedGroup.
+	loss, peerLoss, executableLoss error
+	checkedGroup                   int
+	nextVerificationTime           time.Duration
 }
 
-// handleTick takes the last segment or zero, the group's point in the cut or nil, and the log time.
-func (u *snapshotUploader) handleTick(sequence uint64, cut *Point, logTime int64, needsSnapshot bool) {
+// logStatus is what the Archiver knows of the archived logs.
+type logStatus struct {
+	// sequence is that of the last segment, or zero after a failure.
+	sequence uint64
+	failure  error
+	// cut is the group's point in the cut, or nil.
+	latest, cut   *Point
+	storedIndexes []uint64
+}
+
+func (u *snapshotUploader) handleTick(log logStatus) {
 	now, local := u.Loop.Now(), u.Host.GetSnapshot()
 	retention, resultRetention := u.Host.GetRetentions()
+	retentionInterval := max(retention/retentionRunCount, minRetryDelay)
 	isUploadDue := now >= u.retryTime && local.Point.GetIndex() > u.archivedIndex
-	isRetentionDue := cut != nil && (u.lastRetentionTime == 0 || now-u.lastRetentionTime >= max(retention/retentionRunCount, minRetryDelay))
+	// A new leader of a full store learns no cut from its uploads.
+	isStoreFailing := u.failure != nil || log.failure != nil && !errors.Is(log.failure, errNeedsSnapshot)
+	isRetentionDue := (log.cut != nil || isStoreFailing) && (u.lastRetentionTime == 0 || now-u.lastRetentionTime >= retentionInterval)
 	if now >= max(u.retryTime, u.nextRequestTime) && !isUploadDue && !u.isBusy {
-		u.requestDueSnapshot(sequence, needsSnapshot)
+		isOld := local.Point != nil && log.latest.Time-local.Point.Time >= retention.Microseconds()/minSnapshotsPerRetention
+		u.requestDueSnapshot(log.sequence, errors.Is(log.failure, errNeedsSnapshot) || u.loss != nil || isOld)
 	}
-	// The tasks alternate if both are due: the retention frees a full store, but can delete only up to an uploaded snapshot.
+	// The last two tasks alternate if both are due: the retention frees a full store, but can delete only up to an uploaded snapshot.
 	switch {
 	case u.isBusy:
+	case log.sequence != 0 && now >= u.nextVerificationTime:
+		u.verifyObjects(log, min(retentionInterval, maxVerificationInterval))
 	case isUploadDue && (!isRetentionDue || u.wasLastTaskRetention):
-		u.isBusy, u.lastSequence, u.wasLastTaskRetention = true, sequence, false
+		u.isBusy, u.lastSequence, u.wasLastTaskRetention = true, log.sequence, false
 		u.uploadSnapshot(local, resultRetention, func(err error) { u.finishUpload(local.Point.Index, err) })
 	case isRetentionDue:
 		u.isBusy, u.lastRetentionTime, u.wasLastTaskRetention = true, now, true
-		u.applyRetention(cut.Index, logTime-(retention+min(retention, retentionMargin)).Microseconds(), resultRetention, func(err error) {
+		u.applyRetention(log.cut, log.latest.Time-(retention+min(retention, retentionMargin)).Microseconds(), resultRetention, func(err error) {
 			u.isBusy = false
 			if errors.Is(err, errRetentionIncomplete) {
 				u.lastRetentionTime = 0
@@ -79,18 +106,68 @@ func (u *snapshotUploader) finishUpload(index uint64, err error) {
 	u.isBusy, u.failure = false, err
 	if err == nil {
 		u.archivedIndex, u.retryDelay, u.nextRequestTime = index, 0, u.Loop.Now()+snapshotRequestInterval
+		if u.loss != nil {
+			u.nextVerificationTime = 0
+		}
 	} else {
 		u.retryDelay = min(max(2*u.retryDelay, minRetryDelay), maxRetryDelay)
 		u.Logger.Warn("cannot upload a snapshot to the archive; retrying", "index", index, "error", err)
 	}
-	u.retryTime = u.Loop.Now() + max(u.retryDelay, minRetryDelay)
+	// An attempt that has stored a file is continued soon, but counts towards the alarm.
+	u.retryTime = u.Loop.Now() + minRetryDelay
+	if !u.files.hasProgress {
+		u.retryTime = u.Loop.Now() + max(u.retryDelay, minRetryDelay)
+	}
+}
+
+// verifyObjects also uploads missing executables, and checks the log of one other group.
+func (u *snapshotUploader) verifyObjects(log logStatus, interval time.Duration) {
+	if u.peerLoss == nil {
+		u.checkedGroup = (u.checkedGroup + 1) % max(1, len(log.storedIndexes))
+	}
+	peer, required, startTime := u.Group.GetGroup(u.checkedGroup), u.Host.ListExecutables(), u.Loop.Now()
+	var storedIndex uint64
+	if peer.Number != u.Group.Number && peer.Number < len(log.storedIndexes) && HasGroup(log.latest, peer.Number) {
+		storedIndex = log.storedIndexes[peer.Number]
+	}
+	u.isBusy = true
+	u.Loop.Submit(platform.QueueArchiveSnapshot, func() func() {
+		var peerErr, executableLoss error
+		if storedIndex != 0 {
+			peerErr = peer.checkSharedStore(storedIndex)
+		}
+		for _, executable := range required {
+			if missing := checkObject(u.Group.Store, u.Group.getExecutableName(executable.Digest)); isDamage(missing) {
+				if err := u.Group.ensureExecutable(u.FileSystem, executable); err != nil {
+					executableLoss = fmt.Errorf("a restore would fail: %w: %w", missing, err)
+				}
+			}
+		}
+		err := u.Group.checkLatestObjects(log.sequence)
+		return func() {
+			now := u.Loop.Now()
+			u.isBusy, u.nextVerificationTime, u.executableLoss = false, now+max(interval, verificationPauseFactor*(now-startTime)), executableLoss
+			if isDamage(err) && u.loss == nil {
+				u.Logger.Warn("the archive has lost an object, which a new snapshot replaces; no rule of the store may expire objects", "error", err)
+			}
+			if err == nil || isDamage(err) {
+				u.loss = err
+			}
+			if peerErr == nil || isDamage(peerErr) {
+				u.peerLoss = peerErr
+			}
+		}
+	})
 }
 
 func (u *snapshotUploader) findFault() error {
-	if u.retryDelay < maxRetryDelay {
-		return nil
+	switch {
+	case u.loss != nil:
+		return fmt.Errorf("a restore would fail until the next snapshot is archived: %w", errors.Join(u.loss, u.failure))
+	case u.retryDelay >= maxRetryDelay:
+		return fmt.Errorf("no snapshot can be archived, so a restore would replay a long log: %w", u.failure)
 	}
-	return fmt.Errorf("no snapshot can be archived, so a restore would replay a long log: %w", u.failure)
+	return cmp.Or(u.peerLoss, u.executableLoss)
 }
 
 // runStep runs job off the loop. It then calls next, or done if the task must end.
@@ -111,10 +188,16 @@ func (u *snapshotUploader) runStep(done func(error), job func() error, next func
 }
 
 func (u *snapshotUploader) uploadSnapshot(local LocalSnapshot, resultRetention time.Duration, done func(error)) {
-	var previous, next *Snapshot
-	nonce := u.Loop.Random().Uint64()
-	u.runStep(done, func() (err error) {
-		previous, next, err = u.Group.uploadFiles(u.FileSystem, local, nonce)
+	request := uploadRequest{local: local, nonce: u.Loop.Random().Uint64(), isRetry: u.failure != nil, isRepair: u.loss != nil}
+	historySequence := u.historySequence
+	var next *Snapshot
+	var gaps []historyPart
+	u.runStep(done, func() error {
+		previous, uploaded, err := u.files.uploadFiles(u.Group, u.FileSystem, request)
+		next, gaps = uploaded, []historyPart{{max(previous.GetPoint().GetHistorySequence(), historySequence) + 1, local.Point.HistorySequence, local.Point.Time}}
+		if err == nil && request.isRepair {
+			gaps, err = u.Group.listHistoryGaps(historyPart{1, local.Point.HistorySequence, local.Point.Time})
+		}
 		return err
 	}, func() {
 		if next == nil {
@@ -122,14 +205,22 @@ func (u *snapshotUploader) uploadSnapshot(local LocalSnapshot, resultRetention t
 			return
 		}
 		next.ResultRetention, next.InitialGroupCount = resultRetention.Microseconds(), uint32(u.InitialGroupCount)
-		firstSequence := max(previous.GetPoint().GetHistorySequence(), u.historySequence) + 1
-		u.uploadHistory(historyPart{firstSequence, local.Point.HistorySequence, local.Point.Time}, done, func() {
+		u.uploadHistoryGaps(gaps, done, func() {
 			u.runStep(done, func() error { return u.Group.createSnapshot(next) }, func() {
 				u.Logger.Info("archived snapshot", "index", local.Point.Index, "number", next.Number)
+				u.files = fileUploader{}
 				done(nil)
 			})
 		})
 	})
+}
+
+func (u *snapshotUploader) uploadHistoryGaps(gaps []historyPart, done func(error), next func()) {
+	if len(gaps) == 0 {
+		next()
+		return
+	}
+	u.uploadHistory(gaps[0], done, func() { u.uploadHistoryGaps(gaps[1:], done, next) })
 }
 
 // uploadHistory stores the blocks of whole in parts. It then calls next, or done if the task must end.
@@ -167,10 +258,16 @@ func (u *snapshotUploader) uploadHistory(whole historyPart, done func(error), ne
 
 // applyRetention deletes what no restore to expiryTime or later needs. Every restore needs all blocks of the history, because
 // they keep IDs from being used again. So old parts are replaced by what the replica still has of them.
-func (u *snapshotUploader) applyRetention(cutIndex uint64, expiryTime int64, resultRetention time.Duration, done func(error)) {
+// Without cut, it reads the group's point in the cut from the store.
+func (u *snapshotUploader) applyRetention(cut *Point, expiryTime int64, resultRetention time.Duration, done func(error)) {
 	var expired []historyPart
 	u.runStep(done, func() (err error) {
-		err = u.Group.deleteObsoleteObjects(cutIndex, expiryTime)
+		if cut == nil {
+			cut, err = u.Group.readCutPoint()
+		}
+		if err == nil {
+			err = u.Group.deleteObsoleteObjects(cut.GetIndex(), expiryTime)
+		}
 		if err == nil {
 			expired, err = u.Group.listExpiredHistory(expiryTime - resultRetention.Microseconds())
 		}

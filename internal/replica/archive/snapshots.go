@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,6 +24,8 @@ import (
 type Snapshot = archivepb.Snapshot
 
 const snapshotDirectory, fileDirectory = "snapshots", "files"
+
+var errLocalFile = errors.New("the local snapshot's file")
 
 // LocalSnapshot is a published snapshot of this replica. Consensus may delete it once there is a later one.
 type LocalSnapshot struct {
@@ -71,8 +75,28 @@ func (g Group) FindSnapshot(condition func(*Point) bool) (found *Snapshot, err e
 	return found, err
 }
 
+// fileUploader lets an attempt continue with the files of a failed one. It is confined to one task at a time.
+type fileUploader struct {
+	// number is that of the snapshot for which the files in uploaded are named.
+	number uint64
+	// uploaded is indexed by path.
+	uploaded map[string]*archivepb.File
+	// hasProgress is set if the last attempt has stored a file.
+	hasProgress bool
+}
+
+// uploadRequest describes one attempt of uploadFiles.
+type uploadRequest struct {
+	local LocalSnapshot
+	nonce uint64
+	// isRetry follows a failed attempt, and isRepair the loss of an object, after which no earlier snapshot's file is reused.
+	isRetry, isRepair bool
+}
+
 // uploadFiles returns the latest archived snapshot, and one for local that is not stored yet. That is nil if local is not later.
-func (g Group) uploadFiles(fileSystem platform.FileSystem, local LocalSnapshot, nonce uint64) (previous, next *Snapshot, err error) {
+func (u *fileUploader) uploadFiles(g Group, fileSystem platform.FileSystem, request uploadRequest) (previous, next *Snapshot, err error) {
+	local := request.local
+	u.hasProgress = false
 	// An open file stays readable when its snapshot is deleted.
 	var opened []platform.File
 	defer func() {
@@ -98,27 +122,80 @@ func (g Group) uploadFiles(fileSystem platform.FileSystem, local LocalSnapshot, 
 	if len(numbers) > 0 {
 		next.Number += numbers[len(numbers)-1]
 	}
-	reusable := map[string]*archivepb.File{}
-	if previous.GetNumber()+1 == next.Number {
-		for _, file := range previous.GetFiles() {
-			reusable[file.Path] = file
+	if u.number != next.Number {
+		u.number, u.uploaded = next.Number, map[string]*archivepb.File{}
+	}
+	var shared []*archivepb.File
+	if previous.GetNumber()+1 == next.Number && !request.isRepair {
+		shared = previous.GetFiles()
+	}
+	next.Files = u.findStoredFiles(local, shared)
+	if request.isRetry {
+		if err := g.reconcileFiles(next); err != nil {
+			return nil, nil, err
 		}
 	}
 	for position, source := range local.Files {
-		file := reusable[source.Path]
-		if file == nil || file.Size != source.Size || file.Checksum != source.Checksum {
-			name := fmt.Sprintf("%s-%016x-%d", formatSnapshotNumber(next.Number), nonce, position)
-			file = &archivepb.File{Path: source.Path, Size: source.Size, Checksum: source.Checksum, Name: name}
-			if err := copyVerified(file, io.NewSectionReader(opened[position], 0, file.Size), io.Discard); err != nil {
-				return nil, nil, fmt.Errorf("the local snapshot's file %s: %w", file.Path, err)
-			}
-			if err := g.Store.Create(g.getName(fileDirectory, name), io.NewSectionReader(opened[position], 0, file.Size)); ignoreExisting(err) != nil {
-				return nil, nil, err
-			}
+		if next.Files[position] != nil {
+			continue
 		}
-		next.Files = append(next.Files, file)
+		name := fmt.Sprintf("%s-%016x-%d", formatSnapshotNumber(next.Number), request.nonce, position)
+		file := &archivepb.File{Path: source.Path, Size: source.Size, Checksum: source.Checksum, Name: name}
+		err := createVerified(g.Store, g.getName(fileDirectory, name), io.NewSectionReader(opened[position], 0, file.Size), func() error {
+			if err := copyVerified(file, io.NewSectionReader(opened[position], 0, file.Size), io.Discard); err != nil {
+				return fmt.Errorf("%w %s: %w", errLocalFile, file.Path, err)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+		next.Files[position], u.uploaded[file.Path], u.hasProgress = file, file, true
 	}
 	return previous, next, nil
+}
+
+// findStoredFiles returns the equal stored file, or nil, for each file of local. It forgets the uploaded files that local lacks.
+func (u *fileUploader) findStoredFiles(local LocalSnapshot, shared []*archivepb.File) (files []*archivepb.File) {
+	sharedByPath, uploaded := map[string]*archivepb.File{}, u.uploaded
+	for _, file := range shared {
+		sharedByPath[file.Path] = file
+	}
+	u.uploaded, files = map[string]*archivepb.File{}, make([]*archivepb.File, len(local.Files))
+	for position, source := range local.Files {
+		isEqual := func(file *archivepb.File) bool {
+			return file != nil && file.Size == source.Size && file.Checksum == source.Checksum
+		}
+		if file := uploaded[source.Path]; isEqual(file) {
+			files[position], u.uploaded[source.Path] = file, file
+		} else if file := sharedByPath[source.Path]; isEqual(file) {
+			files[position] = file
+		}
+	}
+	return files
+}
+
+// reconcileFiles deletes the files of failed attempts that next does not name, because they could fill the space that the retention
+// frees. It sets those files of next to nil that the store lacks, as after the same call by another leader.
+func (g Group) reconcileFiles(next *Snapshot) error {
+	names, err := g.Store.List(g.getName(fileDirectory))
+	if err != nil {
+		return err
+	}
+	prefix, isUsed := formatSnapshotNumber(next.Number), map[string]bool{}
+	for position, file := range next.Files {
+		if _, exists := slices.BinarySearch(names, file.GetName()); exists {
+			isUsed[file.Name] = true
+		} else {
+			next.Files[position] = nil
+		}
+	}
+	for _, name := range names {
+		if err == nil && strings.HasPrefix(name, prefix) && !isUsed[name] {
+			err = g.Store.Delete(g.getName(fileDirectory, name))
+		}
+	}
+	return err
 }
 
 func (g Group) createSnapshot(snapshot *Snapshot) error {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"fmt"
 	"math"
 	"slices"
 )
@@ -9,7 +10,7 @@ import (
 type timelineScan struct {
 	Timeline
 	groups []*groupScan
-	// storedIndexes merges the StoredIndexes of segments that were read before the tail of any group.
+	// storedIndexes merges the StoredIndexes of segments, and the marks of markReachedIndex, that were read before the tail of any group.
 	storedIndexes []uint64
 	// latestCut is the result of findLatestCut.
 	latestCut Cut
@@ -32,6 +33,36 @@ func (s *timelineScan) findDamage(cut Cut) error {
 		}
 	}
 	return nil
+}
+
+// findLateEnd returns a LossCause unless each log proves that its group has written to this store until about stopTime.
+func (s *timelineScan) findLateEnd(stopTime int64) (cause string) {
+	var endTime int64
+	var newest *Point
+	for _, group := range s.groups {
+		last := group.tail.GetLastPoint()
+		endTime = max(endTime, last.GetTime())
+		if newest == nil || getShardMapEpoch(last) > getShardMapEpoch(newest) {
+			newest = last
+		}
+	}
+	for number := range newest.GetStreams() {
+		var last *Point
+		if number < len(s.groups) {
+			last = s.groups[number].tail.GetLastPoint()
+		}
+		// A group that is being removed may have had transactions after the cut.
+		isActive, directory := HasGroup(newest, number) || s.latestCut.getPoint(number) != nil, s.GetGroup(number).getName(logDirectory)
+		if isActive && last == nil {
+			cause = fmt.Sprintf("the archive's directory %s is empty, so that group may have run without the archive", directory)
+		} else if isActive && stopTime-last.Time > maxGroupSilence.Microseconds() {
+			cause = fmt.Sprintf("the archive's directory %s ends at %s, more than %v before the source stopped", directory, FormatTime(last.Time), maxGroupSilence)
+		}
+	}
+	if stopTime-endTime > MaxLag.Microseconds() {
+		cause = fmt.Sprintf("the archive ends at %s, more than %v before the source stopped", FormatTime(endTime), MaxLag)
+	}
+	return cause
 }
 
 // findLatestCut sets the damage of a group whose log ends before an entry that another group has recorded. That reveals segments
@@ -60,10 +91,17 @@ func newTimelineScan(timeline Timeline) (*timelineScan, error) {
 	if err != nil {
 		return nil, err
 	}
-	scan, err := scanTails(timeline)
-	for _, group := range earlier.groups {
-		scan.storedIndexes = mergeIndexes(scan.storedIndexes, group.tail.GetStoredIndexes())
+	storedIndexes := make([]uint64, len(earlier.groups))
+	for number, group := range earlier.groups {
+		reachedIndex, err := group.readReachedIndex()
+		if err != nil {
+			return nil, err
+		}
+		storedIndexes = mergeIndexes(storedIndexes, group.tail.GetStoredIndexes())
+		storedIndexes[number] = max(storedIndexes[number], reachedIndex)
 	}
+	scan, err := scanTails(timeline)
+	scan.storedIndexes = storedIndexes
 	return scan, err
 }
 

@@ -42,6 +42,12 @@ func (s *ObjectStore) Open(name string) (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(data)), nil
 }
 
+// HasObject implements platform.ObjectStore.
+func (s *ObjectStore) HasObject(name string) (bool, error) {
+	_, err := s.Open(name)
+	return err == nil, nil
+}
+
 // List implements platform.ObjectStore.
 func (s *ObjectStore) List(directory string) (names []string, _ error) {
 	prefix := strings.TrimPrefix(directory+"/", "/")

@@ -2,9 +2,12 @@ package simulator
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -59,6 +62,10 @@ func (a archiveConnection) Create(name string, content *io.SectionReader) error 
 
 func (a archiveConnection) Open(name string) (io.ReadCloser, error) {
 	return callStore(a, func(s platform.ObjectStore) (io.ReadCloser, error) { return s.Open(name) })
+}
+
+func (a archiveConnection) HasObject(name string) (bool, error) {
+	return callStore(a, func(s platform.ObjectStore) (bool, error) { return s.HasObject(name) })
 }
 
 func (a archiveConnection) List(directory string) ([]string, error) {
@@ -129,6 +136,23 @@ func (a *Archive) checkRequestWrite(group int, key string) {
 		return
 	}
 	checker.Fail(checker.CheckArchive, "group %d sends the request that entry %d has claimed, but a restore selects %+v with the error %v", group, claimIndex, cut, err)
+}
+
+// RemoveSeals makes the cluster forget archive.Seal, which no operator can do, and restarts all nodes.
+func (c *Cluster) RemoveSeals() error {
+	store := &c.Archive.Store
+	err := store.Delete("cluster-" + clusterID + "/sealed")
+	for group := range c.options.GroupCount {
+		for _, directory := range []string{"", "receipts/"} {
+			names := store.ListRecursively(fmt.Sprintf("cluster-%s/%sgroup-%d/log/", clusterID, directory, group))
+			err = errors.Join(err, store.Delete(names[len(names)-1]))
+		}
+	}
+	for _, n := range c.ListNodes() {
+		n.Crash()
+		err = errors.Join(err, n.GetFileSystem().RemoveAll(filepath.Join(dataDirectory, consensus.ArchiveRecordPath)))
+	}
+	return err
 }
 
 // startArchiveFaults makes calls fail at random, and the store unreachable for some nodes, during duration.

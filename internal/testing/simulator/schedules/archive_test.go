@@ -167,14 +167,17 @@ func TestSealedSourceStops(t *testing.T) {
 		s.require(*requestCount == 0 && s.FindLeader(0) == nil && s.FindLeader(1) == nil,
 			"%d requests are sent, expected none and no leader", *requestCount)
 
-		// The final checks need a cluster that serves.
-		for _, group := range []string{"0", "1"} {
-			s.deleteLastObjects("cluster-simulated/group-"+group+"/log/", 1)
-			s.deleteLastObjects("cluster-simulated/receipts/group-"+group+"/log/", 1)
-		}
+		s.Archive.IsUnreachable = func(*simulator.Node) bool { return true }
 		for _, node := range s.ListNodes() {
 			node.Crash()
 		}
+		s.World.RunFor(archive.LeaseDuration)
+		s.require(s.FindLeader(0) == nil && s.FindLeader(1) == nil, "a group has a leader after a restart without the archive, expected none")
+
+		// The final checks need a cluster that serves.
+		s.Archive.IsUnreachable = nil
+		err := s.RemoveSeals()
+		s.require(err == nil, "the seals cannot be removed: %v", err)
 	})
 }
 
