@@ -316,6 +316,8 @@ func (a *Controller) HandleApplied(proposed *enginepb.Entry, applied *stateview.
 	}
 	a.queryAborts()
 	a.shards.followState(a.State)
+	// The entry may have ended a transaction, whose client starts the next one as soon as it has the outcome.
+	a.renewRefusals()
 }
 
 // finishWrite answers a write, and admits the writes with the same ID that waited for it.
@@ -376,9 +378,7 @@ func (a *Controller) completeRequestPart(r *Request) {
 		delete(a.requests, r.number)
 		a.countRefusals(r)
 		// The published refusals may count the writes of r, and the client's next write must not be refused for them.
-		if a.Refusals.Load().isRefusing() {
-			a.updateRefusals()
-		}
+		a.renewRefusals()
 		r.done(r.results)
 	}
 }

@@ -140,6 +140,13 @@ func (r *Refusals) isRefusing() bool {
 	return r != nil && (r.limits.start != nil || r.limits.resumption != nil || r.queues != nil)
 }
 
+// renewRefusals withdraws the published refusals whose cause has ended.
+func (a *Controller) renewRefusals() {
+	if a.Refusals.Load().isRefusing() {
+		a.updateRefusals()
+	}
+}
+
 func (a *Controller) updateRefusals() *Refusals {
 	refusals := &Refusals{limits: a.MeasureLoad(a.GetBacklog())}
 	for _, queue := range a.queueList {
