@@ -35,8 +35,9 @@ func TestPeerStatusExpires(t *testing.T) {
 	statuses.recordStatus(0, &peerpb.Status{
 		Voter: true, EchoedMonotonicTime: int64(loop.now - 5*time.Millisecond), EchoDelay: int64(time.Millisecond),
 	}, 0)
+	sample := attestation.RoundTripSample{SendTime: loop.now - 5*time.Millisecond, Duration: 4 * time.Millisecond}
 	loop.now += statusTimeout
-	if member := statuses.describeMember(0); member != (attestation.Member{RoundTrip: 4 * time.Millisecond}) {
+	if member := statuses.describeMember(0); member != (attestation.Member{RoundTrip: sample.Duration, LatestSample: sample}) {
 		t.Errorf("the member is %+v, expected a healthy one with a round trip of 4 ms", member)
 	}
 	loop.now++

@@ -19,12 +19,15 @@ const (
 	cutOffTimeout = 4 * statusInterval
 	// roundTripSampleCount statuses span one second.
 	roundTripSampleCount = 5
+	// minOriginDistance is less than the distance between the random origins of two processes' monotonic times.
+	minOriginDistance = 24 * time.Hour
 )
 
 // peerStatuses holds the latest status of each other replica of the group, and the round trip to it.
 type peerStatuses struct {
 	environment
-	peers [platform.GroupSize]peerStatus
+	peers     [platform.GroupSize]peerStatus
+	startTime time.Duration
 }
 
 type peerStatus struct {
@@ -39,11 +42,18 @@ type peerStatus struct {
 	ownAppliedIndex uint64
 }
 
-func newPeerStatuses(env environment) *peerStatuses { return &peerStatuses{environment: env} }
+func newPeerStatuses(env environment) *peerStatuses {
+	return &peerStatuses{environment: env, startTime: env.loop.Now()}
+}
 
 // recordStatus requires that status.EchoedMonotonicTime is a time of this loop. appliedIndex is this replica's.
-func (s *peerStatuses) recordStatus(slot int, status *peerpb.Status, appliedIndex uint64) {
+// It reports whether status is the first of its process.
+func (s *peerStatuses) recordStatus(slot int, status *peerpb.Status, appliedIndex uint64) (isNewProcess bool) {
 	peer := &s.peers[slot]
+	isNewProcess = peer.status == nil || time.Duration(status.MonotonicTime-peer.status.MonotonicTime).Abs() >= minOriginDistance
+	if isNewProcess {
+		peer.roundTrip = roundTripEstimate{} // The process may run on another machine.
+	}
 	peer.status, peer.receiveTime = status, s.loop.Now()
 	if echoedTime := time.Duration(status.EchoedMonotonicTime); echoedTime != 0 {
 		peer.roundTrip.addSample(echoedTime, peer.receiveTime-time.Duration(status.EchoDelay))
@@ -51,6 +61,7 @@ func (s *peerStatuses) recordStatus(slot int, status *peerpb.Status, appliedInde
 	peer.isDelayed = status.AppliedIndex != nil && *status.AppliedIndex < peer.ownAppliedIndex
 	peer.ownAppliedIndex = appliedIndex
 	peer.isBehind = status.AppliedIndex != nil && *status.AppliedIndex+maxReadyLag < appliedIndex
+	return isNewProcess
 }
 
 func (s *peerStatuses) getStatusAge(slot int) time.Duration {
@@ -110,11 +121,17 @@ func (s *peerStatuses) countHistoryCopies(index uint64) int {
 // describeMember tells the leader whether a replica can attest, and how far away it is.
 func (s *peerStatuses) describeMember(slot int) attestation.Member {
 	peer, status := &s.peers[slot], s.getStatus(slot)
-	member := attestation.Member{RoundTrip: peer.roundTrip.minimum, SkipReason: attestation.SkipCatchingUp}
+	member := attestation.Member{
+		RoundTrip: peer.roundTrip.minimum, IsRoundTripUnknown: len(peer.roundTrip.samples) == 0, LatestSample: peer.roundTrip.latest,
+		SkipReason: attestation.SkipCatchingUp,
+	}
 	member.IsRebuilding = status != nil && !status.Voter
 	switch {
 	case slot == s.self.Slot:
 		return attestation.Member{}
+	case peer.status == nil && s.loop.Now()-s.startTime <= statusTimeout:
+		// The nearest peers can elect a restarted replica before the others have connected to it.
+		member.SkipReason = attestation.NotSkipped
 	case status == nil:
 		member.SkipReason, member.SkipDetail = attestation.SkipDown, "it sends no status to the leader"
 	case status.Diverged:
@@ -158,17 +175,18 @@ func (s *peerStatuses) getMajorityRoundTrip() time.Duration {
 
 // roundTripEstimate is the minimum of the latest samples, so that the stalls of a process are not taken for distance.
 type roundTripEstimate struct {
-	samples               []time.Duration
-	minimum, lastSendTime time.Duration
+	samples []time.Duration
+	minimum time.Duration
+	latest  attestation.RoundTripSample
 }
 
 // addSample ignores further echoes of one status: all that have queued up during a stall would include that stall.
 func (e *roundTripEstimate) addSample(sendTime, returnTime time.Duration) {
-	if sendTime <= e.lastSendTime {
+	if sendTime <= e.latest.SendTime {
 		return
 	}
-	e.lastSendTime = sendTime
-	e.samples = append(getLastElements(e.samples, roundTripSampleCount-1), max(returnTime-sendTime, 0))
+	e.latest = attestation.RoundTripSample{SendTime: sendTime, Duration: max(returnTime-sendTime, 0)}
+	e.samples = append(getLastElements(e.samples, roundTripSampleCount-1), e.latest.Duration)
 	e.minimum = slices.Min(e.samples)
 }
 

@@ -98,7 +98,10 @@ func (r *Replica) sendStatus(slot int) {
 func (r *Replica) receiveStatus(slot int, status *peerpb.Status) {
 	// The clock comes first, because it converts status.EchoedMonotonicTime to a time of this loop.
 	r.clock.ReceiveStatus(slot, status)
-	r.statuses.recordStatus(slot, status, r.appliedIndex)
+	if isNewProcess := r.statuses.recordStatus(slot, status, r.appliedIndex); isNewProcess {
+		// Until the echo has returned, a leader waits for this peer as if it were far away.
+		r.sendStatus(slot)
+	}
 	r.divergence.recordPeerHashes(slot, status.StateHashes)
 	r.archive.receiveStatus(status)
 	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)

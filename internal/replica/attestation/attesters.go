@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -54,7 +53,10 @@ type SkippedReplica struct {
 
 // Member is what the statuses of a replica say about it.
 type Member struct {
-	RoundTrip time.Duration
+	// RoundTrip is the least of the last second's samples. It is zero if IsRoundTripUnknown is set.
+	RoundTrip          time.Duration
+	IsRoundTripUnknown bool
+	LatestSample       RoundTripSample
 	// SkipReason and SkipDetail are set if the replica is down or catching up.
 	SkipReason SkipReason
 	SkipDetail string
@@ -74,6 +76,7 @@ type attesterSet struct {
 	attestationTimes [platform.GroupSize]time.Duration
 	// slowdowns outlast lagTimeout, because a machine stays slow on a quiet group.
 	slowdowns [platform.GroupSize]slowdownPeriod
+	delays    [platform.GroupSize]delaySeries
 	// intervalEndTime is when the present interval of attester.minLags ends.
 	intervalEndTime   time.Duration
 	majorityRoundTrip time.Duration
@@ -88,6 +91,8 @@ type attester struct {
 	// keepsUp is set while it answers within getOverdueTimeout.
 	isOverdue, keepsUp      bool
 	backoff, backoffEndTime time.Duration
+	// wasSkipped is set if the latest decision did not wait for its attestation.
+	wasSkipped bool
 }
 
 // slowdownPeriod has the times of the first and the last attestation in a series beyond maxLastingSlowdown.
@@ -101,7 +106,7 @@ func (s *attesterSet) recordSlowdown(slot int, lag, majorityDuration, now time.D
 	switch {
 	case isLoaded && lag > loadAllowance*(maxLastingSlowdown-1)/(maxSlowdown-1)+s.getMaxNormalLag(slot):
 		*period = slowdownPeriod{cmp.Or(period.firstTime, now), now}
-	case isLoaded || lag <= (maxLastingSlowdown-1)*majorityDuration+s.attesters[slot].RoundTrip:
+	case isLoaded || lag <= (maxLastingSlowdown-1)*majorityDuration+s.getRoundTrip(slot):
 		*period = slowdownPeriod{}
 	}
 }
@@ -116,12 +121,12 @@ func (s *attesterSet) limitAllowance(slot int, loadAllowance time.Duration) time
 
 // getTimeout returns the lag at which a decision stops waiting for a replica.
 func (s *attesterSet) getTimeout(slot int) time.Duration {
-	return s.attestationTimeout + allowedRoundTrips*s.attesters[slot].RoundTrip
+	return s.attestationTimeout + allowedRoundTrips*s.getRoundTrip(slot)
 }
 
 // getOverdueTimeout returns the lag at which decisions stop waiting for an overdue replica.
 func (s *attesterSet) getOverdueTimeout(slot int) time.Duration {
-	return s.attestationTimeout/overdueTimeoutDivisor + allowedRoundTrips*s.attesters[slot].RoundTrip
+	return s.attestationTimeout/overdueTimeoutDivisor + allowedRoundTrips*s.getRoundTrip(slot)
 }
 
 // recordPendingLag gets the lag of an attestation that has not arrived.
@@ -170,7 +175,11 @@ func (s *attesterSet) updateMembers(describeMember func(slot int) Member, now ti
 			a.minLags = [2]time.Duration{noLag, a.minLags[0]}
 		}
 		member.RoundTrip = min(member.RoundTrip, max(a.RoundTrip, majorityRoundTrip+slices.Min(a.minLags[:])))
+		if member.IsRoundTripUnknown {
+			member.RoundTrip = maxAssumedRoundTrip
+		}
 		a.Member = member
+		s.delays[slot].updateMember(member, now)
 	}
 }
 
@@ -180,6 +189,8 @@ func (s *attesterSet) recordAttestation(slot int, lag, now time.Duration, hasTim
 	a.minLags[0], s.attestationTimes[slot] = min(a.minLags[0], lag), now
 	if !hasTimedOut {
 		s.recordLag(slot, lag, now)
+	} else if lag < s.getOverdueTimeout(slot) {
+		a.keepsUp = true // The round trip has grown since the timeout.
 	}
 }
 
@@ -214,30 +225,50 @@ func (s *attesterSet) getAwaited() (awaited slotSet) {
 	return awaited
 }
 
-func (s *attesterSet) listSkipped(exclusion *enginepb.Exclusion) (list []SkippedReplica) {
-	awaited := s.getAwaited()
-	for slot, a := range s.attesters {
-		skipped := SkippedReplica{Slot: slot, Reason: a.SkipReason, Detail: a.SkipDetail}
-		switch {
+// recordDecision keeps a replica in the list of the skipped ones if its attestation arrives just after the decision.
+func (s *attesterSet) recordDecision(r *attestationRound) {
+	skipped := (r.timedOut | ^s.getAwaited()) &^ r.answered
+	for slot := range s.attesters {
+		s.attesters[slot].wasSkipped = skipped.containsSlot(slot)
+	}
+}
+
+// SkipReasons is indexed by slot.
+type SkipReasons [platform.GroupSize]SkipReason
+
+// GetSkipReasons returns the reasons of ListSkippedReplicas without allocating.
+func (c *Collector) GetSkipReasons() (reasons SkipReasons) {
+	awaited, exclusion := c.attesters.getAwaited(), c.config.State.Exclusion
+	for slot := range reasons {
+		switch a := &c.attesters.attesters[slot]; {
 		case !a.isHealthy():
-		case !awaited.containsSlot(slot):
-			skipped.Reason = SkipSlow
+			reasons[slot] = a.SkipReason
+		case !awaited.containsSlot(slot) || a.wasSkipped:
+			reasons[slot] = SkipSlow
+		case exclusion != nil && int(exclusion.Slot) == slot:
+			reasons[slot] = SkipExcluded
+		}
+	}
+	return reasons
+}
+
+// ListSkippedReplicas returns the replicas whose attestations the latest or the next decision does not wait for.
+func (c *Collector) ListSkippedReplicas() (list []SkippedReplica) {
+	s := &c.attesters
+	for slot, reason := range c.GetSkipReasons() {
+		skipped := SkippedReplica{Slot: slot, Reason: reason, Detail: s.attesters[slot].SkipDetail}
+		switch reason {
+		case NotSkipped:
+			continue
+		case SkipSlow:
 			skipped.Detail = fmt.Sprintf(
 				"its attestations are more than %v behind the majority's, at a round trip of %v",
-				s.getMaxNormalLag(slot).Round(time.Millisecond), a.RoundTrip.Round(100*time.Microsecond))
-		case exclusion != nil && int(exclusion.Slot) == slot:
-			skipped.Reason = SkipExcluded
+				s.getMaxNormalLag(slot).Round(time.Millisecond), s.getRoundTrip(slot).Round(100*time.Microsecond))
+		case SkipExcluded:
 			skipped.Detail = fmt.Sprintf("it was repeatedly the only dissenter on %d deployments",
-				len(exclusion.Deployments))
-		default:
-			continue
+				len(c.config.State.Exclusion.Deployments))
 		}
 		list = append(list, skipped)
 	}
 	return list
-}
-
-// ListSkippedReplicas returns the replicas whose attestations a decision does not wait for.
-func (c *Collector) ListSkippedReplicas() []SkippedReplica {
-	return c.attesters.listSkipped(c.config.State.Exclusion)
 }

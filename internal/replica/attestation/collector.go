@@ -277,9 +277,6 @@ func (c *Collector) checkTimeouts(r *attestationRound, expiryTime time.Duration)
 	return !r.isTimed
 }
 
-// RecordConfirmation notes that the replica in slot has applied an entry, or is still replaying.
-func (c *Collector) RecordConfirmation(slot int) { c.confirmationTimes[slot] = c.config.Loop.Now() }
-
 // isResponsive reports whether a replica has been silent for less than its timeout at expiryTime. One that sends no
 // heartbeats always counts as responsive.
 func (c *Collector) isResponsive(slot int, expiryTime time.Duration) bool {
@@ -312,6 +309,7 @@ func (c *Collector) decideRound(r *attestationRound) {
 			continue
 		}
 		candidate.isDecided = true
+		c.attesters.recordDecision(r)
 		c.decisionCount++
 		r.undecidedCount--
 		if !r.isRetried {

@@ -151,7 +151,7 @@ func (g *FetchGate[Job]) findAttester(excluded slotSet) (selected slotSet, round
 		if slot == g.config.Self.Slot || excluded.containsSlot(slot) || !member.isHealthy() {
 			continue
 		}
-		if !awaited.containsSlot(slot) {
+		if !awaited.containsSlot(slot) || member.IsRoundTripUnknown {
 			penalty = attesterPenalty
 		}
 		if selected == 0 || cmp.Or(penalty-shortestPenalty, member.RoundTrip+roundTripTolerance-roundTrip) < 0 {

@@ -28,6 +28,8 @@ type attestationRound struct {
 	// answered includes the replicas with another state hash, whose attestations are not kept. timedOut holds
 	// those that had not answered at their timeout.
 	answered, counted, timedOut slotSet
+	// confirmed holds the replicas that have reported applying the entry.
+	confirmed slotSet
 	// retryCount is the least number of earlier rounds of any candidate.
 	retryCount int
 	// startTime is the earliest startTime of the candidates.

@@ -33,9 +33,10 @@ const maxReplayRequests = 128
 type initialState struct {
 	archive *fetches.LedgerArchive
 	link    term.StateLink
-	// history and confirmOutputs may be used only on the state stage.
+	// history, confirmOutputs and setReport may be used only on the state stage.
 	history        admission.HistoryReader
 	confirmOutputs func(index, stateHash uint64)
+	setReport      func(Report)
 
 	// unloggedShardMap is nil if the log has the shard map.
 	unloggedShardMap *enginepb.ShardMap
@@ -58,6 +59,7 @@ type dispatcher struct {
 	log            Log
 	link           term.StateLink
 	confirmOutputs func(index, stateHash uint64)
+	setReport      func(Report)
 	peers          *peers.Directory
 
 	// The state stage updates these. The components share state and clock.
@@ -69,6 +71,8 @@ type dispatcher struct {
 
 	// recentFetchCount counts the fetches of the backlog that have started since the last tick.
 	recentFetchCount int
+	// reportedSkipReasons belongs to the latest Report.
+	reportedSkipReasons attestation.SkipReasons
 
 	// Each component depends only on components above it.
 	term          *term.Term
@@ -100,7 +104,7 @@ type dispatcher struct {
 func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialState) *dispatcher {
 	d := &dispatcher{
 		self: c.Self, termNumber: c.Term, stage: stage, link: initial.link, confirmOutputs: initial.confirmOutputs, peers: initial.peers,
-		log: c.Log, state: new(initial.summary), clock: initial.clock, status: initial.status,
+		log: c.Log, state: new(initial.summary), clock: initial.clock, status: initial.status, setReport: initial.setReport,
 		term: term.New(stage), scheduler: scheduler.New(stage.Now(), c.Settings.MaxBacklog),
 		proposals: proposals.NewQueue(stage, time.Duration(c.Settings.BatchInterval)),
 	}
@@ -252,6 +256,10 @@ func (d *dispatcher) flushOutputs() {
 	d.tasks.Flush()
 	d.streams.FlushStreams()
 	d.endDueArchiveEpoch()
+	// The report precedes the decisions, so whoever has an outcome finds the replicas that it has skipped in the status.
+	if d.collector.GetSkipReasons() != d.reportedSkipReasons {
+		d.publishReport()
+	}
 	d.proposer.ProposeEntries()
 	d.log.DeferCommitNotices(d.proposals.GetDeferrableSlots())
 	d.peers.Flush()
@@ -303,7 +311,7 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 		if frame.Confirmation.Term == d.termNumber {
 			d.outputs.CountFollowerHash(from.Slot, frame.Confirmation.Index, frame.Confirmation.Hash)
 		}
-		d.collector.RecordConfirmation(from.Slot)
+		d.collector.RecordConfirmation(from.Slot, frame.Confirmation.Index)
 	}
 	for _, received := range frame.FetchAttestations {
 		d.fetches.GetGate().ReceiveAttestation(from.Slot, received)

@@ -102,7 +102,7 @@ type Leader struct {
 	migrator  *migration.Migrator
 	deadlocks *deadlock.Detector
 
-	// report is the dispatcher's answer to the last call of UpdateGroupStatus.
+	// report is the latest that the dispatcher has published.
 	report                               Report
 	isClosed, acceptsWrites              bool
 	nextHoldLogTime, nextExpiryCheckTime time.Duration
@@ -151,6 +151,7 @@ func (l *Leader) startScheduler() {
 		startChecks: c.State.ListStartChecks(), scheduledStarts: c.State.ListScheduledStarts(),
 		status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
 		clock: c.Clock.Clone(c.Scheduling.stage), peers: c.Peers.Clone(c.Scheduling.stage),
+		setReport: func(report Report) { l.report = report },
 	}
 	initial.historySequence, _ = c.State.GetHistoryPosition()
 	if !c.State.IsShardMapReplicated() {
@@ -233,12 +234,12 @@ func (l *Leader) UpdateGroupStatus() {
 	c := &l.config
 	status, clock := c.DescribeGroup(), c.Clock.Clone(c.Scheduling.stage)
 	shardMapDigest, storeBacklog := c.Peers.GetShardMapDigest(), l.getStoreBacklog()
-	callDispatcher(l, func(d *dispatcher, answer func(Report)) {
+	l.postToDispatcher(func(d *dispatcher) {
 		d.status, *d.clock, d.storeBacklog = status, *clock, storeBacklog
 		d.peers.SetShardMapDigest(shardMapDigest)
 		d.collector.SetAttestationTimeout(status.AttestationTimeout)
-		answer(d.newReport())
-	}, func(report Report) { l.report = report })
+		d.publishReport()
+	})
 }
 
 // HandleTick must be called several times per second.

@@ -65,7 +65,13 @@ func (d *dispatcher) newReport() Report {
 	return report
 }
 
-// GetReport returns the dispatcher's answer to the last call of UpdateGroupStatus.
+func (d *dispatcher) publishReport() {
+	report := d.newReport()
+	d.reportedSkipReasons = d.collector.GetSkipReasons()
+	d.link.PostToState(func(*stateview.Copier) { d.setReport(report) })
+}
+
+// GetReport returns the dispatcher's status as of the last call of UpdateGroupStatus. Only SkippedReplicas is always current.
 func (l *Leader) GetReport() Report { return l.report }
 
 // Inspector reads the dispatcher's knowledge of single transactions.

@@ -12,7 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 )
 
-func (s *scenario) moveToSite(roundTrip time.Duration, distant ...*simulator.Node) {
+func (s *scenario) setDistance(roundTrip time.Duration, distant ...*simulator.Node) {
 	for _, node := range distant {
 		for _, peer := range s.listPeers(node) {
 			if !slices.Contains(distant, peer) {
@@ -21,6 +21,11 @@ func (s *scenario) moveToSite(roundTrip time.Duration, distant ...*simulator.Nod
 			}
 		}
 	}
+}
+
+// moveToSite returns once the leader has measured the round trip.
+func (s *scenario) moveToSite(roundTrip time.Duration, distant ...*simulator.Node) {
+	s.setDistance(roundTrip, distant...)
 	s.World.RunFor(2 * time.Second)
 }
 

@@ -123,9 +123,11 @@ func (s *scenario) delayAttestations(delay time.Duration, nodes ...*simulator.No
 
 // dropRaftMessages drops the Raft messages of the given types, until the next call of SetMessageFilter.
 func (s *scenario) dropRaftMessages(types ...raftpb.MessageType) {
-	s.World.SetMessageFilter(func(message simulation.Message) bool {
-		var envelope consensuspb.Envelope
-		return message.Channel != platform.ChannelConsensus || envelope.UnmarshalVT(message.Payload) != nil ||
-			!slices.Contains(types, raftpb.MessageType(envelope.RaftMessage.GetType()))
-	})
+	s.World.SetMessageFilter(func(message simulation.Message) bool { return !isRaftMessage(message, types...) })
+}
+
+func isRaftMessage(message simulation.Message, types ...raftpb.MessageType) bool {
+	var envelope consensuspb.Envelope
+	return message.Channel == platform.ChannelConsensus && envelope.UnmarshalVT(message.Payload) == nil &&
+		slices.Contains(types, raftpb.MessageType(envelope.RaftMessage.GetType()))
 }

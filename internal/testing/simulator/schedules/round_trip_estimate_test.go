@@ -1,0 +1,77 @@
+package schedules
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+)
+
+func (s *scenario) requireDissentRefuses(account string, dissenters []*simulator.Node) {
+	s.t.Helper()
+	for endTime := s.World.Now() + 2500*time.Millisecond; s.World.Now() < endTime; {
+		s.payWithMismatch(account, abortcode.ReplayMismatch, dissenters...)
+		s.requireSkipped(nil)
+	}
+}
+
+func TestReplicasAreAwaitedWhileTheirRoundTripGrows(t *testing.T) {
+	runSchedule(t, "within the attestation timeout", simulator.Options{}, func(s *scenario) {
+		account, distant := s.createAccount(0, 1000), s.listPeers(s.waitForSettledLeader())[:2]
+		s.requireAllAttest(account)
+		s.setDistance(40*time.Millisecond, distant...)
+		// With this replay time, the attestations miss the timeout of a near replica.
+		s.delayAttestations(25*time.Millisecond, distant...)
+		s.requireDissentRefuses(account, distant)
+		s.World.SetMessageFilter(nil)
+	})
+	// Until their first delayed message arrives, the replicas do not differ from paused ones.
+	runSchedule(t, "beyond the attestation timeout", simulator.Options{}, func(s *scenario) {
+		const roundTrip = 200 * time.Millisecond
+		account, distant := s.createAccount(0, 1000), s.listPeers(s.waitForSettledLeader())[:2]
+		s.setDistance(roundTrip, distant...)
+		s.commitTransactions(0, 1)
+		slow := reprisev1.SkipReason_SKIP_REASON_SLOW
+		expected := skipReasons{distant[0].ID.Slot: slow, distant[1].ID.Slot: slow}
+		s.requireSkipped(expected)
+		s.World.RunFor(roundTrip)
+		s.requireSkipped(expected)
+		s.requireDissentRefuses(account, distant)
+	})
+}
+
+func TestReplicasThatRestartFarAwayAreAwaited(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		account, leader := s.createAccount(0, 1000), s.waitForSettledLeader()
+		distant := s.listPeers(leader)[:2]
+		stopNodes(distant...)
+		s.moveToSite(200*time.Millisecond, distant...)
+		s.World.RunFor(time.Second)
+		restartNodes(distant...)
+		s.runUntil("no replica is skipped", func() bool { return len(leader.GetReplica().GetReport().SkippedReplicas) == 0 })
+		s.waitUntilCurrent(distant...)
+		s.requireDissentRefuses(account, distant)
+	})
+}
+
+func TestRestartedLeaderAwaitsReplicasWhoseStatusHasNotArrived(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		account, leader := s.createAccount(0, 1000), s.waitForSettledLeader()
+		distant, near := s.listPeers(leader)[:2], append(s.listPeers(leader)[2:], leader)
+		s.moveToSite(200*time.Millisecond, distant...)
+		s.World.SetMessageFilter(func(message simulation.Message) bool {
+			isLost := decodeFrame(message).Status != nil || isRaftMessage(message, raftpb.MsgPreVote, raftpb.MsgVote)
+			return !isLost || !slices.Contains(listIDs(distant...), message.From)
+		})
+		stopNodes(near...)
+		restartNodes(near...)
+		s.payWithMismatch(account, abortcode.ReplayMismatch, distant...)
+		s.World.SetMessageFilter(nil)
+	})
+}
