@@ -26,8 +26,8 @@ func TestReplicasAreAwaitedWhileTheirRoundTripGrows(t *testing.T) {
 		account, distant := s.createAccount(0, 1000), s.listPeers(s.waitForSettledLeader())[:2]
 		s.requireAllAttest(account)
 		s.setDistance(40*time.Millisecond, distant...)
-		// With this replay time, the attestations miss the timeout of a near replica.
-		s.delayAttestations(25*time.Millisecond, distant...)
+		// The attestations take 30 ms more than the 20 ms of the link, so they miss the timeout of a near replica.
+		s.delayAttestations(50*time.Millisecond, distant...)
 		s.requireDissentRefuses(account, distant)
 		s.World.SetMessageFilter(nil)
 	})
