@@ -71,9 +71,16 @@ func (c *Cluster) Erase(id platform.NodeID) error {
 	})
 }
 
-// Pause stops a node with SIGSTOP. It fails if the node is down.
+// Pause stops a node with SIGSTOP, and returns when it has stopped. It fails if the node is down.
 func (c *Cluster) Pause(id platform.NodeID) error {
-	return c.changeNode(id, func(node *node) error { return node.setPaused(true) })
+	return c.changeNode(id, func(node *node) error {
+		err := node.setPaused(true)
+		// The other threads keep running until the kernel has scheduled the one that gets the signal.
+		for err == nil && !node.hasStopped() {
+			time.Sleep(100 * time.Microsecond)
+		}
+		return err
+	})
 }
 
 // Resume continues a paused node. It fails if the node is down.

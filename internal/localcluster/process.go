@@ -165,6 +165,16 @@ func (n *node) setPaused(isPaused bool) error {
 	return n.process.handle.Signal(syscall.SIGCONT)
 }
 
+// hasStopped reports whether the node has obeyed SIGSTOP, or has exited.
+func (n *node) hasStopped() bool {
+	process, isUp := n.getProcess()
+	if !isUp {
+		return true
+	}
+	stat, err := readProcessStat(process.handle.Pid)
+	return err != nil || stat.State == "T" || stat.State == "t"
+}
+
 // killNodes kills the nodes and their workers, and waits until all have exited. It first stops the
 // nodes, so that they start and reap no worker while the workers are listed, measured and killed.
 func killNodes(nodes ...*node) {

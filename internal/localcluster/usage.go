@@ -125,10 +125,14 @@ func (u *Usage) addUsage(other Usage) {
 
 // isAlive reports whether the process that was listed still runs.
 func isAlive(listed procfs.ProcStat) bool {
-	process, err := procfs.NewProc(listed.PID)
-	if err != nil {
-		return false
-	}
-	stat, err := process.Stat()
+	stat, err := readProcessStat(listed.PID)
 	return err == nil && stat.Starttime == listed.Starttime && stat.State != "Z"
+}
+
+func readProcessStat(processID int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
 }
