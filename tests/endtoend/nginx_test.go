@@ -58,7 +58,7 @@ func TestOneAddressIsEnoughBehindNginx(t *testing.T) {
 	h.requireOutcome("payout", "")
 
 	for commandLine, expectedText := range map[string]string{
-		"cluster status": "leader", "cluster upgrade": "is active", "deployment list": "settle", "tx describe c-1": "proofs", "tx list": "c-1",
+		"cluster status --wait": "leader", "cluster upgrade": "is active", "deployment list": "settle", "tx describe c-1": "proofs", "tx list": "c-1",
 		"tx wait payout": "committed", "tx read --counter accounts shipper-7": "7000", "counter reserved accounts": "5000",
 		"counter export accounts": "shipper-7", "message list": "", "quarantine list": "", "export deposit-shipper-0": "deposit-shipper-0",
 		"restore requests": "", "token revocations": "",

@@ -58,7 +58,7 @@ func TestInspectOnlyReadsAndBackupOnlyCreatesBackups(t *testing.T) {
 		h.requireAnswer(platform.NodeID{}, inspectToken, procedure, "{}", http.StatusForbidden, "requires the scope administer")
 	}
 	for commandLine, expectedText := range map[string]string{
-		"cluster status": "leader", "cluster upgrade": "0/0", "deployment list": "settle", "tx describe c-1": "proofs", "tx list": "c-1",
+		"cluster status --wait": "leader", "cluster upgrade": "0/0", "deployment list": "settle", "tx describe c-1": "proofs", "tx list": "c-1",
 		"tx get c-1": "open", "tx wait deposit-shipper-0": "committed", "tx read --counter accounts shipper-0": "7000", "tx requests": "",
 		"counter reserved accounts": "5000", "counter export accounts": "shipper-7", "message list": "proof-2", "quarantine list": "",
 		"export deposit-shipper-0": "deposit-shipper-0", "restore requests": "", "token revocations": "",

@@ -71,8 +71,8 @@ type dispatcher struct {
 
 	// recentFetchCount counts the fetches of the backlog that have started since the last tick.
 	recentFetchCount int
-	// reportedSkipReasons belongs to the latest Report.
-	reportedSkipReasons attestation.SkipReasons
+	// reported belongs to the latest Report.
+	reported reportKey
 
 	// Each component depends only on components above it.
 	term          *term.Term
@@ -256,8 +256,7 @@ func (d *dispatcher) flushOutputs() {
 	d.tasks.Flush()
 	d.streams.FlushStreams()
 	d.endDueArchiveEpoch()
-	// The report precedes the decisions, so whoever has an outcome finds the replicas that it has skipped in the status.
-	if d.collector.GetSkipReasons() != d.reportedSkipReasons {
+	if d.getReportKey() != d.reported {
 		d.publishReport()
 	}
 	d.proposer.ProposeEntries()

@@ -65,13 +65,25 @@ func (d *dispatcher) newReport() Report {
 	return report
 }
 
+// reportKey holds the parts of a Report that a client compares with an answer that it has just got: the replicas that its
+// outcome has skipped, and the requests that it has listed or resolved. A change is published with the batch that makes it.
+type reportKey struct {
+	skipReasons                      attestation.SkipReasons
+	heldRequestCount, lostReplyCount int
+}
+
+func (d *dispatcher) getReportKey() reportKey {
+	heldRequestCount, lostReplyCount := d.fetches.CountHeldRequests()
+	return reportKey{d.collector.GetSkipReasons(), heldRequestCount, lostReplyCount}
+}
+
 func (d *dispatcher) publishReport() {
 	report := d.newReport()
-	d.reportedSkipReasons = d.collector.GetSkipReasons()
+	d.reported = d.getReportKey()
 	d.link.PostToState(func(*stateview.Copier) { d.setReport(report) })
 }
 
-// GetReport returns the dispatcher's status as of the last call of UpdateGroupStatus. Only SkippedReplicas is always current.
+// GetReport returns the dispatcher's status as of the last call of UpdateGroupStatus. Only the parts in reportKey are always current.
 func (l *Leader) GetReport() Report { return l.report }
 
 // Inspector reads the dispatcher's knowledge of single transactions.
