@@ -26,6 +26,8 @@ func newDemoCommand() *cobra.Command {
 			options.Logf("Settling %d freight contracts per second for %v. The leader of group 0 is killed on the way.", workload.Rate, workload.Duration)
 			return playTrace(command, options, runner.RunConfig{
 				Source: generator.NewSource(workload), DrainTimeout: defaultDrainTimeout, OutputDirectory: outputDirectory,
+				// The demo checks an installation, also on a busy machine, and its check holds whenever the leader dies.
+				MaxFaultDelay: 60 * trace.Second,
 			})
 		},
 	}

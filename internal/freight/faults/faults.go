@@ -2,6 +2,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// maxDelay is the time within which a fault must take effect.
-	maxDelay = trace.Second
+	// defaultMaxDelay keeps a measurement from being attributed to a fault that came at another time.
+	defaultMaxDelay = trace.Second
 	// leaderTimeout limits one search for a leader, which a node that is starting can hold up.
 	leaderTimeout = 200 * time.Millisecond
 )
@@ -36,11 +37,13 @@ type Cluster interface {
 type Injector struct {
 	Cluster Cluster
 	Clock   trace.Clock
+	// MaxDelay is the time within which a fault must take effect. Zero selects one second.
+	MaxDelay trace.Time
 	// Report is called, concurrently, with a description of each fault that took effect.
 	Report func(description string)
 }
 
-// ApplyEvents applies each event at its time, and fails if one has not taken effect a second later.
+// ApplyEvents applies each event at its time, and fails if one has not taken effect within MaxDelay.
 // The events of one group keep their order, and a recovery is ordered with all others.
 func (i *Injector) ApplyEvents(ctx context.Context, events []trace.Event) error {
 	for len(events) > 0 {
@@ -66,6 +69,7 @@ func (i *Injector) ApplyEvents(ctx context.Context, events []trace.Event) error 
 }
 
 func (i *Injector) applyInOrder(ctx context.Context, events []trace.Event) error {
+	maxDelay := cmp.Or(i.MaxDelay, defaultMaxDelay)
 	for _, event := range events {
 		if !i.Clock.SleepUntil(ctx, event.At) {
 			return context.Cause(ctx)

@@ -46,6 +46,8 @@ type RunConfig struct {
 	BeforeStart func(context.Context)
 	// MaxOutstanding is that of player.Config.
 	MaxOutstanding int
+	// MaxFaultDelay is faults.Injector.MaxDelay.
+	MaxFaultDelay trace.Time
 	// UsesJSON sends each write after time 0 as a JSON call of its own.
 	UsesJSON bool
 	// SideLoad, unless nil, is called at time 0. The run waits for it, and fails with its error.
@@ -244,7 +246,7 @@ func (r *Run) applyFeedChanges(ctx context.Context, clock trace.Clock) error {
 }
 
 func (r *Run) applyFaults(ctx context.Context, clock trace.Clock, cluster faults.Cluster) error {
-	injector := faults.Injector{Cluster: cluster, Clock: clock, Report: func(description string) {
+	injector := faults.Injector{Cluster: cluster, Clock: clock, MaxDelay: r.MaxFaultDelay, Report: func(description string) {
 		r.logProgress("%6.1f s  %s", clock.GetTime().ToDuration().Seconds(), description)
 	}}
 	return injector.ApplyEvents(ctx, r.Index.Faults)
