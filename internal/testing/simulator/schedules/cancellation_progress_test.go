@@ -19,6 +19,7 @@ func TestOnlyTerminateAbortsTransactionThatStaysRunnable(t *testing.T) {
 		runSchedule(t, expectedCode, simulator.Options{}, func(s *scenario) {
 			s.setTaskDuration(10 * time.Millisecond)
 			id := s.startScript(0, slices.Repeat([]script.Instruction{{Kind: script.KindNow}}, 200)...)
+			s.runUntil("the start is committed", func() bool { return s.findOpen(0, id) != nil })
 			s.requirePendingCancellation(id)
 			if expectedCode == abortcode.Terminated {
 				s.Terminate(id)

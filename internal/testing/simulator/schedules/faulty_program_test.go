@@ -175,6 +175,8 @@ func TestSlowStepsAreBoundedAndRefuseStartsAtTheBacklogLimit(t *testing.T) {
 			return isBurstTask(node, task)
 		}
 		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
+		// The limit does not cover first attempts, whose pace depends on the size of the first batch.
+		s.runUntil("each step has had an attempt", func() bool { return len(queuedIDs) >= len(ids) })
 		s.World.RunFor(2 * time.Second)
 		clear(queuedIDs)
 		s.World.RunFor(time.Second)

@@ -3,8 +3,10 @@ package schedules
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
@@ -43,7 +45,14 @@ func TestPublicationSharesItsEntryWithTheStepsOfItsWaiters(t *testing.T) {
 		for range waiterCount {
 			ids = append(ids, s.startScript(0, wait, s.newTallyCredit(0)))
 		}
+		// Directly after the starts, the leader may predict only the first turns of the wake-up.
+		s.commitTransactions(0, 30)
 		s.World.RunFor(settleTime)
+		// The message waits for no predicted step, and workers have random delays, so its validation must be the last task.
+		validationTime := s.World.Now() + 50*time.Millisecond
+		s.WorkerFaults.IsQueuedForever = func(_ *simulator.Node, task *programpb.Task) bool {
+			return task.Kind != programpb.TaskKind_TASK_KIND_STEP && s.World.Now() < validationTime
+		}
 		s.Publish(newMessage(script.NewsTopic, "voyage", "arrival"))
 		hasMessage := func(entry *enginepb.Entry) bool { return len(entry.Messages) > 0 }
 		s.injectAtEntry(&s.Hooks.OnCommit, 0, hasMessage, func(*simulator.Node) {

@@ -141,7 +141,11 @@ func TestBusyRouteIsNotReplaced(t *testing.T) {
 			isLinkUp, sentBytes, relays := false, 0, map[platform.NodeID]bool{}
 			s.World.SetMessageFilter(func(message simulation.Message) bool {
 				if message.From == sender && isRelayedSegment(message) {
-					relays[message.To] = true
+					// A probe for the relay itself waits behind the busy route, so its own route delivers nothing and may change.
+					destination := int(decodeFrame(message).Packet.Destination)
+					if !relays[platform.NodeID{Group: destination / platform.GroupSize, Slot: destination % platform.GroupSize}] {
+						relays[message.To] = true
+					}
 				}
 				if message.From.Group != 0 || message.To.Group != 1 {
 					return true

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,8 +38,14 @@ type scenario struct {
 	idCount int
 }
 
-// runSchedule runs schedule under each seed, in parallel subtests.
+// parallelTests has each top-level test that has called Parallel.
+var parallelTests sync.Map
+
+// runSchedule runs schedule under each seed, in subtests that are parallel to those of other tests too.
 func runSchedule(t *testing.T, name string, options simulator.Options, schedule func(*scenario)) {
+	if _, isParallel := parallelTests.LoadOrStore(t, true); !isParallel && !strings.Contains(t.Name(), "/") {
+		t.Parallel()
+	}
 	for seed := range uint64(*seedCount) {
 		t.Run(strings.TrimSpace(fmt.Sprint(name, " seed ", seed)), func(t *testing.T) {
 			t.Parallel()
