@@ -257,9 +257,11 @@ type Handover struct {
 	// The last HandoverUpdate.stored_digests.
 	StoredDigests [][]byte `protobuf:"bytes,6,rep,name=stored_digests,json=storedDigests,proto3" json:"stored_digests,omitempty"`
 	// Absent unless this group has a PrecopiedTransaction, or the undecided move may send one.
-	Precopy       *Precopy `protobuf:"bytes,7,opt,name=precopy,proto3" json:"precopy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Precopy *Precopy `protobuf:"bytes,7,opt,name=precopy,proto3" json:"precopy,omitempty"`
+	// Groups were added, and the leader has yet to report that its requests in flight are within its smaller shares.
+	MayExceedShares bool `protobuf:"varint,8,opt,name=may_exceed_shares,json=mayExceedShares,proto3" json:"may_exceed_shares,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Handover) Reset() {
@@ -339,6 +341,13 @@ func (x *Handover) GetPrecopy() *Precopy {
 		return x.Precopy
 	}
 	return nil
+}
+
+func (x *Handover) GetMayExceedShares() bool {
+	if x != nil {
+		return x.MayExceedShares
+	}
+	return false
 }
 
 // Precopy sends the reservations of a large shard to the target before the pause.
@@ -773,8 +782,10 @@ type HandoverUpdate struct {
 	Block []byte `protobuf:"bytes,4,opt,name=block,proto3" json:"block,omitempty"`
 	// Instead of the other fields: a majority stores these executables.
 	StoredDigests [][]byte `protobuf:"bytes,5,rep,name=stored_digests,json=storedDigests,proto3" json:"stored_digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Instead of the other fields: the requests in flight are within the shares under a map with this group_count.
+	ShareGroupCount uint32 `protobuf:"varint,6,opt,name=share_group_count,json=shareGroupCount,proto3" json:"share_group_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HandoverUpdate) Reset() {
@@ -840,6 +851,13 @@ func (x *HandoverUpdate) GetStoredDigests() [][]byte {
 		return x.StoredDigests
 	}
 	return nil
+}
+
+func (x *HandoverUpdate) GetShareGroupCount() uint32 {
+	if x != nil {
+		return x.ShareGroupCount
+	}
+	return 0
 }
 
 type HandoverMessage struct {
@@ -1011,9 +1029,10 @@ type MoveExport struct {
 	Transactions []uint64 `protobuf:"varint,1,rep,packed,name=transactions,proto3" json:"transactions,omitempty"`
 	// The group's other transactions with a hold that moves.
 	MovedHolds []*MovedHolds `protobuf:"bytes,2,rep,name=moved_holds,json=movedHolds,proto3" json:"moved_holds,omitempty"`
-	// The remaining fields are for the target.
-	MonotonicTime       int64  `protobuf:"varint,3,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
+	// The source's Root.publication_sequence.
 	PublicationSequence uint64 `protobuf:"varint,4,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
+	// The remaining fields are for the target.
+	MonotonicTime int64 `protobuf:"varint,3,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
 	// Diverted grants of moving keys, which the target sends in the source's place.
 	Grants        []*DivertedMessage   `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
 	Cancellations []*MovedCancellation `protobuf:"bytes,6,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
@@ -1065,16 +1084,16 @@ func (x *MoveExport) GetMovedHolds() []*MovedHolds {
 	return nil
 }
 
-func (x *MoveExport) GetMonotonicTime() int64 {
+func (x *MoveExport) GetPublicationSequence() uint64 {
 	if x != nil {
-		return x.MonotonicTime
+		return x.PublicationSequence
 	}
 	return 0
 }
 
-func (x *MoveExport) GetPublicationSequence() uint64 {
+func (x *MoveExport) GetMonotonicTime() int64 {
 	if x != nil {
-		return x.PublicationSequence
+		return x.MonotonicTime
 	}
 	return 0
 }
@@ -1281,7 +1300,7 @@ const file_reprise_engine_v1_handover_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x1f\n" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12%\n" +
-	"\x0eremoves_source\x18\x05 \x01(\bR\rremovesSource\"\xe0\x02\n" +
+	"\x0eremoves_source\x18\x05 \x01(\bR\rremovesSource\"\x8c\x03\n" +
 	"\bHandover\x12\x1f\n" +
 	"\vmove_number\x18\x01 \x01(\x04R\n" +
 	"moveNumber\x12;\n" +
@@ -1290,7 +1309,8 @@ const file_reprise_engine_v1_handover_proto_rawDesc = "" +
 	"\x10required_digests\x18\x04 \x03(\fR\x0frequiredDigests\x12+\n" +
 	"\x11deployment_source\x18\x05 \x01(\rR\x10deploymentSource\x12%\n" +
 	"\x0estored_digests\x18\x06 \x03(\fR\rstoredDigests\x124\n" +
-	"\aprecopy\x18\a \x01(\v2\x1a.reprise.engine.v1.PrecopyR\aprecopy\"\x86\x02\n" +
+	"\aprecopy\x18\a \x01(\v2\x1a.reprise.engine.v1.PrecopyR\aprecopy\x12*\n" +
+	"\x11may_exceed_shares\x18\b \x01(\bR\x0fmayExceedShares\"\x86\x02\n" +
 	"\aPrecopy\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x17.reprise.engine.v1.MoveR\x04move\x12\x1d\n" +
 	"\n" +
@@ -1330,14 +1350,15 @@ const file_reprise_engine_v1_handover_proto_rawDesc = "" +
 	"\x0fcopied_sequence\x18\x04 \x01(\x04R\x0ecopiedSequence\x12#\n" +
 	"\rlast_sequence\x18\x05 \x01(\x04R\flastSequence\x12\x1f\n" +
 	"\vexpiry_time\x18\x06 \x01(\x03R\n" +
-	"expiryTime\"\xc4\x01\n" +
+	"expiryTime\"\xf0\x01\n" +
 	"\x0eHandoverUpdate\x12\x1f\n" +
 	"\vcopy_number\x18\x01 \x01(\x04R\n" +
 	"copyNumber\x12+\n" +
 	"\x11previous_sequence\x18\x02 \x01(\x04R\x10previousSequence\x12'\n" +
 	"\x0fcopied_sequence\x18\x03 \x01(\x04R\x0ecopiedSequence\x12\x14\n" +
 	"\x05block\x18\x04 \x01(\fR\x05block\x12%\n" +
-	"\x0estored_digests\x18\x05 \x03(\fR\rstoredDigests\"\xf8\x04\n" +
+	"\x0estored_digests\x18\x05 \x03(\fR\rstoredDigests\x12*\n" +
+	"\x11share_group_count\x18\x06 \x01(\rR\x0fshareGroupCount\"\xf8\x04\n" +
 	"\x0fHandoverMessage\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.reprise.engine.v1.HandoverKindR\x04kind\x12\x1f\n" +
 	"\vmove_number\x18\x02 \x01(\x04R\n" +
@@ -1363,9 +1384,9 @@ const file_reprise_engine_v1_handover_proto_rawDesc = "" +
 	"MoveExport\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\x04R\ftransactions\x12>\n" +
 	"\vmoved_holds\x18\x02 \x03(\v2\x1d.reprise.engine.v1.MovedHoldsR\n" +
-	"movedHolds\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\x121\n" +
-	"\x14publication_sequence\x18\x04 \x01(\x04R\x13publicationSequence\x12:\n" +
+	"movedHolds\x121\n" +
+	"\x14publication_sequence\x18\x04 \x01(\x04R\x13publicationSequence\x12%\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\x12:\n" +
 	"\x06grants\x18\x05 \x03(\v2\".reprise.engine.v1.DivertedMessageR\x06grants\x12J\n" +
 	"\rcancellations\x18\x06 \x03(\v2$.reprise.engine.v1.MovedCancellationR\rcancellations\"\xa9\x01\n" +
 	"\n" +

@@ -127,6 +127,16 @@ func (m *Handover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayExceedShares {
+		i--
+		if m.MayExceedShares {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Precopy != nil {
 		size, err := m.Precopy.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -591,6 +601,11 @@ func (m *HandoverUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShareGroupCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareGroupCount))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.StoredDigests) > 0 {
 		for iNdEx := len(m.StoredDigests) - 1; iNdEx >= 0; iNdEx-- {
@@ -1124,6 +1139,9 @@ func (m *Handover) SizeVT() (n int) {
 		l = m.Precopy.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MayExceedShares {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1302,6 +1320,9 @@ func (m *HandoverUpdate) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ShareGroupCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShareGroupCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1925,6 +1946,26 @@ func (m *Handover) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayExceedShares", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayExceedShares = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3088,6 +3129,25 @@ func (m *HandoverUpdate) UnmarshalVT(dAtA []byte) error {
 			m.StoredDigests = append(m.StoredDigests, make([]byte, postIndex-iNdEx))
 			copy(m.StoredDigests[len(m.StoredDigests)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareGroupCount", wireType)
+			}
+			m.ShareGroupCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareGroupCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4770,6 +4830,26 @@ func (m *Handover) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayExceedShares", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayExceedShares = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5927,6 +6007,25 @@ func (m *HandoverUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StoredDigests = append(m.StoredDigests, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareGroupCount", wireType)
+			}
+			m.ShareGroupCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareGroupCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1412,10 +1412,14 @@ func (x *Chunk) GetContent() []byte {
 type ChunkContent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's hybrid logical clock.
-	Clock         int64           `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	Messages      []*GroupMessage `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Clock    int64           `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	Messages []*GroupMessage `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
+	// Instead of messages: a part of one that is too large for a log entry. The fragments of consecutive chunks, up to the
+	// last one, concatenate to an encoded ChunkContent with that message.
+	Fragment       []byte `protobuf:"bytes,3,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	IsLastFragment bool   `protobuf:"varint,4,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChunkContent) Reset() {
@@ -1460,6 +1464,20 @@ func (x *ChunkContent) GetMessages() []*GroupMessage {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *ChunkContent) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *ChunkContent) GetIsLastFragment() bool {
+	if x != nil {
+		return x.IsLastFragment
+	}
+	return false
 }
 
 type GroupMessage struct {
@@ -2456,10 +2474,12 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent\"a\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\"\xa7\x01\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xd3\x06\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\x12\x1a\n" +
+	"\bfragment\x18\x03 \x01(\fR\bfragment\x12(\n" +
+	"\x10is_last_fragment\x18\x04 \x01(\bR\x0eisLastFragment\"\xd3\x06\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
