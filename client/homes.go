@@ -14,7 +14,7 @@ import (
 // visitHomes passes indexes of ids to visit, concurrently for different home groups. visit returns those that a move has
 // kept from their group, and they are passed again.
 func (c *Client) visitHomes(ctx context.Context, ids []string, indexes []int, visit func(group int, indexes []int) (movedIndexes []int)) {
-	for shardMap := c.router.RefreshShardMap(ctx); len(indexes) > 0; shardMap = c.router.GetShardMap() {
+	for shardMap := c.router.FetchShardMap(ctx); len(indexes) > 0; shardMap = c.router.GetShardMap() {
 		indexesByGroup := make([][]int, shardMap.GetGroupCount())
 		for _, index := range indexes {
 			group := shardMap.GetHome(ids[index])

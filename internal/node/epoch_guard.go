@@ -21,19 +21,19 @@ func (n *node) requireEpoch(next connect.UnaryFunc) connect.UnaryFunc {
 		if expected == "" {
 			return next(ctx, call)
 		}
-		if err := n.checkEpoch(ctx, expected); err != nil {
+		if err := n.checkEpoch(ctx, expected, true); err != nil {
 			return nil, server.EncodeError(err)
 		}
 		response, callErr := next(ctx, call)
-		if err := n.checkEpoch(ctx, expected); err != nil {
+		if err := n.checkEpoch(ctx, expected, false); err != nil {
 			return nil, server.EncodeError(err)
 		}
 		return response, callErr
 	}
 }
 
-func (n *node) checkEpoch(ctx context.Context, expected string) error {
-	shardMap, err := copyState(ctx, n, false, getShardMap)
+func (n *node) checkEpoch(ctx context.Context, expected string, confirmsLeadership bool) error {
+	shardMap, err := copyState(ctx, n, confirmsLeadership, getShardMap)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,9 @@ const GroupHeader = "Reprise-Group"
 // ShardMapEpochHeader holds the epoch of the only shard map under which a leader may answer a call.
 const ShardMapEpochHeader = "Reprise-Shard-Map-Epoch"
 
+// ConfirmTopologyHeader makes GetTopology answer only with a shard map that a leader has confirmed during the call.
+const ConfirmTopologyHeader = "Reprise-Confirm-Topology"
+
 // DescribeGroup identifies a group of topology together with the shard map with which the cluster was created.
 func DescribeGroup(topology *reprisev1.Topology, group int) string {
 	return fmt.Sprintf("group %d of %v", group, keyspace.NewInitialShardMap(GetInitialGroupCount(topology)))

@@ -17,7 +17,7 @@
 //     another group, for five seconds answers unavailable. It still serves status, topology and metrics, by the
 //     revocations that it knows.
 //   - After a reboot a node counts towards such a majority only once it has synchronized, so a group that lost power needs
-//     all five nodes, another group, or node vouch, as its log does. The same holds for a node with an old or empty disk.
+//     all five nodes, another group, or node vouch, as its log does; an added group needs another group. The same holds for a node with an old or empty disk.
 //
 // # Certificates
 //

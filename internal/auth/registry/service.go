@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -91,19 +90,22 @@ func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntries
 	}
 	_ = exchanges.Wait() // No function fails.
 
-	for group := range answers {
-		if groups[group].GetIsRetired() {
+	// A group that gets its first shard from now on reads the entries from an earlier one.
+	isConfirmed := r.config.ConfirmShardMap != nil && r.config.ConfirmShardMap(ctx)
+	for group, addresses := range r.config.GetTopology().Groups {
+		if addresses.GetIsRetired() {
 			continue
 		}
 		storedCount := 0
-		for slot, answer := range answers[group] {
-			if answer == nil {
+		for slot := range platform.GroupSize {
+			if group >= len(answers) || answers[group][slot] == nil {
 				response.UnreachableNodes = append(response.UnreachableNodes, platform.NodeID{Group: group, Slot: slot}.String())
-			} else if answer.Stored {
+			} else if answers[group][slot].Stored {
 				storedCount++
 			}
 		}
-		if storedCount < platform.Majority && slices.Contains(r.listQuorumGroups(), group) {
+		// A group that these entries have registered has no shard yet.
+		if storedCount < platform.Majority && (!isConfirmed && group < len(answers) || r.hasHadShards(group)) {
 			return nil, rpc.EncodeError(reprisev1.NewError(rpc.OutcomeUnknown,
 				"only %d nodes of group %d stored the change, expected %d; it is in effect on the nodes that were reached; repeat the call",
 				storedCount, group, platform.Majority))

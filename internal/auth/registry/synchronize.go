@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -38,6 +39,9 @@ type Config struct {
 	Store       *Store
 	Self        platform.NodeID
 	GetTopology func() *reprisev1.Topology
+	// GetShardMap and ConfirmShardMap are those of a routing.Router. They are needed only if the topology has added groups.
+	GetShardMap     func() *keyspace.ShardMap
+	ConfirmShardMap func(context.Context) bool
 	// GetPeer is called for each exchange, so a node's address may change.
 	GetPeer func(platform.NodeID) Peer
 	// GetOwnEntry, unless nil, returns an entry that this node adds once it is synchronized, or nil.
@@ -145,11 +149,21 @@ func (r *Registry) selectOtherGroup() int {
 	return groups[rand.N(len(groups))]
 }
 
-// listQuorumGroups returns the groups of which a majority has every acknowledged entry.
+// isAddedGroup reports whether group has joined by a resize, and so may lack the entries that were written before.
+func (r *Registry) isAddedGroup(group int) bool {
+	return group >= rpc.GetInitialGroupCount(r.config.GetTopology())
+}
+
+// hasHadShards reports whether the shard map proves that group has owned a shard. It then holds for good.
+func (r *Registry) hasHadShards(group int) bool {
+	return !r.isAddedGroup(group) || r.config.GetShardMap().CountShards(group) > 0 || r.config.GetShardMap().IsRemoved(group)
+}
+
+// listQuorumGroups returns the groups of which an intact majority has every acknowledged entry. A node of an added group
+// becomes intact only by a synchronization that begins after the group's first shard, and every later write needs that group.
 func (r *Registry) listQuorumGroups() (groups []int) {
-	topology := r.config.GetTopology()
-	for group := range rpc.GetInitialGroupCount(topology) {
-		if !topology.Groups[group].GetIsRetired() {
+	for group, addresses := range r.config.GetTopology().Groups {
+		if !addresses.GetIsRetired() && r.hasHadShards(group) {
 			groups = append(groups, group)
 		}
 	}
@@ -160,7 +174,7 @@ func (r *Registry) listQuorumGroups() (groups []int) {
 func (r *Registry) synchronizeStore(ctx context.Context) bool {
 	startTime := time.Now()
 	results, pendingCount := make(chan bool, 2), 1
-	firstGroup := r.config.Self.Group
+	firstGroup, becomesIntact := r.config.Self.Group, r.hasHadShards(r.config.Self.Group)
 	if !slices.Contains(r.listQuorumGroups(), firstGroup) {
 		firstGroup = r.selectOtherGroup()
 	}
@@ -177,6 +191,9 @@ func (r *Registry) synchronizeStore(ctx context.Context) bool {
 		case hasQuorum := <-results:
 			pendingCount--
 			if hasQuorum {
+				if becomesIntact {
+					_ = r.MarkIntact() // A store that cannot be written is current all the same. It acknowledges no write.
+				}
 				r.renewLease(startTime)
 				return true
 			}
@@ -186,8 +203,6 @@ func (r *Registry) synchronizeStore(ctx context.Context) bool {
 }
 
 func (r *Registry) renewLease(startTime time.Time) {
-	// A store that cannot be written is current all the same. It acknowledges no write.
-	_ = r.MarkIntact()
 	for {
 		previous := r.lease.Load()
 		if !startTime.After(previous.startTime) {
@@ -201,7 +216,8 @@ func (r *Registry) renewLease(startTime time.Time) {
 }
 
 // readQuorum merges the entries of a majority of intact nodes of group. After a power cut no node is
-// intact, and all five are needed: at least one of them has each entry, unless three disks were lost.
+// intact, and all five are needed: at least one of them has each entry, unless three disks were lost or the
+// group was added after it.
 func (r *Registry) readQuorum(ctx context.Context, group int) bool {
 	answers := make(chan *reprisev1.ExchangeEntriesResponse, platform.GroupSize)
 	for slot := range platform.GroupSize {
@@ -219,7 +235,7 @@ func (r *Registry) readQuorum(ctx context.Context, group int) bool {
 			return true
 		}
 	}
-	return answerCount == platform.GroupSize
+	return answerCount == platform.GroupSize && !r.isAddedGroup(group)
 }
 
 // exchangeWithNode sends entries to the node id, merges what that node has, and gives it what it lacks. It returns

@@ -182,9 +182,14 @@ func (s *Scan) GetLastSequence() uint64 {
 
 // NeedsAudits reports whether an outcome of block may match. It may be called on any goroutine.
 func (s *Scan) NeedsAudits(block *historypb.Block) bool {
-	return slices.ContainsFunc(block.Outcomes, func(outcome *historypb.Outcome) bool {
-		return s.matchesOutcome(outcome.Id, getOutcomeState(outcome), outcome.ErrorCode)
-	})
+	return slices.ContainsFunc(block.Outcomes, s.mayListOutcome) || slices.ContainsFunc(block.Copies, s.mayListOutcome)
+}
+
+// mayListOutcome leaves a transaction to the group in which it has ended. Once that is removed, the present home lists its copy.
+func (s *Scan) mayListOutcome(outcome *historypb.Outcome) bool {
+	isCopy := outcome.OriginTime != 0
+	return (!isCopy || s.shardMap.IsRemoved(int(outcome.OriginGroup)) && s.shardMap.GetHome(outcome.Id) == s.group) &&
+		s.matchesOutcome(outcome.Id, getOutcomeState(outcome), outcome.ErrorCode)
 }
 
 // AddBlocks is AddOpen for blocks of the history in descending order. The coordinates of an outcome are its block
@@ -226,14 +231,10 @@ func (s *Scan) addOutcome(block *historypb.Block, skipCount uint64) error {
 	if index < len(block.Outcomes) {
 		outcome = block.Outcomes[index]
 	} else {
-		// The group in which a transaction has ended lists it. Once that group is removed, the present home lists its copy.
 		outcome = block.Copies[index-len(block.Outcomes)]
 		endTime = outcome.OriginTime
-		if !s.shardMap.IsRemoved(int(outcome.OriginGroup)) || s.shardMap.GetHome(outcome.Id) != s.group {
-			return nil
-		}
 	}
-	if !s.matchesOutcome(outcome.Id, getOutcomeState(outcome), outcome.ErrorCode) {
+	if !s.mayListOutcome(outcome) {
 		return nil
 	}
 	var audit historypb.Audit

@@ -87,8 +87,10 @@ func New(config Config) *Server {
 		Local:        newBudgetedBackend(config.Backend),
 		LocalID:      config.Self,
 		RetryTimeout: cmp.Or(config.ForwardTimeout, defaultForwardTimeout),
+
+		ConfirmShardMap: server.confirmShardMap,
 	}
-	api := &service{backend: config.Backend, forwardingRouter: routing.New(routes)}
+	api := &service{group: config.Self.Group, backend: config.Backend, forwardingRouter: routing.New(routes), confirmShardMap: server.confirmShardMap}
 	server.relay = &callRelay{
 		routes:        indirect.NewRouteTable(config.Self, server.transport, api.forwardingRouter.GetTopology),
 		nodeTransport: server.transport, clientTransport: rpc.NewTransport(relayCredentials),
@@ -117,6 +119,7 @@ func New(config Config) *Server {
 	if config.RegistryStore != nil {
 		registryConfig := registry.Config{
 			Store: config.RegistryStore, WaitForArchive: config.WaitForArchive, Self: config.Self, GetTopology: table.Router.GetTopology,
+			GetShardMap: table.Router.GetShardMap, ConfirmShardMap: server.confirmShardMap,
 			GetPeer: func(id platform.NodeID) registry.Peer {
 				return routing.GetNodeClient(table.Router, id, reprisev1connect.NewRegistryServiceClient)
 			},
@@ -171,6 +174,18 @@ func (s *Server) SetShardMap(shardMap *keyspace.ShardMap) {
 	defer s.topologyMutex.Unlock()
 	s.topology.ShardMap = rpc.EncodeShardMap(shardMap)
 	s.updateRoutersLocked()
+}
+
+// confirmShardMap passes the result of routing.Router.ConfirmShardMap to all routers.
+func (s *Server) confirmShardMap(ctx context.Context) bool {
+	remote := s.routers[len(s.routers)-1] // Only this one calls the services of all nodes.
+	isConfirmed := remote.ConfirmShardMap(ctx)
+	for _, router := range s.routers {
+		if router.GetShardMap().GetEpoch() < remote.GetShardMap().GetEpoch() {
+			router.MergeTopology(remote.GetTopology())
+		}
+	}
+	return isConfirmed
 }
 
 func (s *Server) updateRoutersLocked() {

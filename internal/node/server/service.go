@@ -22,7 +22,9 @@ import (
 // service implements the handlers of RepriseService and AdminService. proto/reprise/v1/api.proto
 // documents the methods.
 type service struct {
-	refusals refusalDelayer
+	group           int
+	confirmShardMap func(context.Context) bool
+	refusals        refusalDelayer
 	// The embedded Submit is never called; see newHandler.
 	reprisev1connect.UnimplementedRepriseServiceHandler
 	backend routing.Node
@@ -139,7 +141,11 @@ func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*re
 	if err := getShares(ctx).chargeKeys(len(request.Keys)); err != nil {
 		return nil, err
 	}
-	response, err := s.localRouter.Read(ctx, request)
+	router := s.localRouter
+	if router.GetShardMap().IsRemoved(s.group) {
+		router = s.selectRouter(ctx) // The replica learns of no further move.
+	}
+	response, err := router.Read(ctx, request)
 	// Any replica coordinates a read, so NOT_LEADER means that this node runs none at present.
 	if refusal := rpc.DecodeError(err); refusal != nil && refusal.Code == rpc.NotLeader && MayForward(ctx) {
 		err = reprisev1.NewError(rpc.Unavailable, "%s", refusal.Message)
@@ -163,7 +169,10 @@ func (s *service) FindName(
 	return EncodeResult(&reprisev1.FindNameResponse{Exists: exists}, err)
 }
 
-func (s *service) GetTopology(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
+func (s *service) GetTopology(ctx context.Context, _ *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
+	if call, exists := connect.CallInfoForHandlerContext(ctx); exists && call.RequestHeader().Get(rpc.ConfirmTopologyHeader) != "" && !s.confirmShardMap(ctx) {
+		return nil, rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "no leader has confirmed the shard map"))
+	}
 	return s.forwardingRouter.GetTopology(), nil
 }
 

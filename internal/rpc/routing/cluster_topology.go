@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -125,19 +124,4 @@ func (r *Router) followRedirect(ctx context.Context, id platform.NodeID, epoch u
 	if topology, err := node.GetTopology(ctx, &reprisev1.GetTopologyRequest{}); err == nil {
 		r.MergeTopology(topology)
 	}
-}
-
-// RefreshShardMap is GetShardMap after asking a node. A request to every group needs it, because no redirect reveals a
-// group that the caller does not know. The routers of a node ask nobody, because its replica keeps them current.
-func (r *Router) RefreshShardMap(ctx context.Context) *keyspace.ShardMap {
-	if r.config.IsClient {
-		topology, err := CallAnyNodeWithRetryTimeout(ctx, r, refreshTimeout, refreshTimeout, reprisev1connect.NewRepriseServiceClient,
-			func(ctx context.Context, node reprisev1connect.RepriseServiceClient) (*reprisev1.Topology, error) {
-				return node.GetTopology(ctx, &reprisev1.GetTopologyRequest{})
-			})
-		if err == nil {
-			r.MergeTopology(topology)
-		}
-	}
-	return r.GetShardMap()
 }

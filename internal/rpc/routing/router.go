@@ -9,6 +9,7 @@
 package routing
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,8 @@ type Config struct {
 	LocalID platform.NodeID
 	// IsClient is set if nobody passes each new shard map to MergeTopology.
 	IsClient bool
+	// ConfirmShardMap, if not nil, brings the shard map of a node's router up to date, and reports whether it could.
+	ConfirmShardMap func(context.Context) bool
 	// LocalOnly limits each call to one attempt on Local. Other groups fail with NOT_LEADER.
 	LocalOnly bool
 	// RetryTimeout, if positive, is the time after a call's first failure at which it stops retrying, and
