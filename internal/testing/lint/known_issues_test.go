@@ -20,7 +20,7 @@ func TestManualListsExactlyTheTestsOfKnownIssues(t *testing.T) {
 		}
 	}
 	listed, declared := map[string]bool{}, map[string]bool{}
-	addNames(listed, "docs/known-issues.md", regexp.MustCompile(`(TestKnownIssue\w+)`))
+	addNames(listed, "README.md", regexp.MustCompile(`(TestKnownIssue\w+)`))
 	declarationPattern := regexp.MustCompile(`func (TestKnownIssue\w+)`)
 	testkit.RequireNoError(t, fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
@@ -32,12 +32,12 @@ func TestManualListsExactlyTheTestsOfKnownIssues(t *testing.T) {
 	}))
 	for name := range declared {
 		if !listed[name] {
-			t.Errorf("docs/known-issues.md does not list %s", name)
+			t.Errorf("README.md does not list %s", name)
 		}
 	}
 	for name := range listed {
 		if !declared[name] {
-			t.Errorf("docs/known-issues.md lists %s, which does not exist", name)
+			t.Errorf("README.md lists %s, which does not exist", name)
 		}
 	}
 }
