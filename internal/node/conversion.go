@@ -105,7 +105,7 @@ func completeUpgrade(config Config) (err error) {
 			return fmt.Errorf("complete the upgrade of %s: %w", directory, err)
 		}
 	}
-	if commit == nil {
+	if commit == nil || isSuccessorHash(readConversion(directory).hash) {
 		return nil
 	}
 	return os.RemoveAll(filepath.Join(directory, conversionDirectory))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -39,6 +40,12 @@ import (
 // successorCommitFile in place of commitFile.
 const successorCommitFile = commitFile + "-6"
 
+// The successor's converted hashes have successorHashTag in their highest 16 bits. That distinguishes its states and its
+// commit from those of the upgrade to this format version, which nodes without a successor still report.
+const successorHashTag = 0xf006
+
+func isSuccessorHash(hash uint64) bool { return hash>>48 == successorHashTag }
+
 const (
 	upgradePollInterval = 25 * time.Millisecond
 	// A node that is not sealed asks its peers once in idlePollCount intervals.
@@ -64,7 +71,7 @@ type upgradeProgress struct {
 
 // followUpgrade converts each sealed state, and follows the decisions of group 0. It returns true once the commit is stored.
 func (n *node) followUpgrade(ctx context.Context) (isCommitted bool) {
-	n.upgrade.conversion.Store(n.readConversion())
+	n.upgrade.conversion.Store(readConversion(n.config.DataDirectory))
 	for count := 0; contexttime.Sleep(ctx, upgradePollInterval); count++ {
 		var peer *reprisev1.UpgradeStatus
 		queryContext, cancel := context.WithTimeout(ctx, peerStatusTimeout)
@@ -81,6 +88,9 @@ func (n *node) followUpgrade(ctx context.Context) (isCommitted bool) {
 			peer = n.askGroupZero(ctx)
 		}
 		commit := peer.GetCommit()
+		if hashes := commit.GetConvertedHashes(); len(hashes) == 0 || !isSuccessorHash(hashes[0]) {
+			commit = nil
+		}
 		if phase == engine.PhaseCommitted {
 			commit = &reprisev1.UpgradeCommit{ClusterId: n.config.Topology.ClusterID, Attempt: attempt, ConvertedHashes: own.Change.ConvertedHashes}
 		}
@@ -112,8 +122,8 @@ func (n *node) askGroupZero(ctx context.Context) *reprisev1.UpgradeStatus {
 	return status
 }
 
-func (n *node) readConversion() *conversion {
-	content, _, err := disk.ReadChecksummedFile(disk.OS{}, n.getDataPath(conversionFile), upgradeFileVersion)
+func readConversion(dataDirectory string) *conversion {
+	content, _, err := disk.ReadChecksummedFile(disk.OS{}, filepath.Join(dataDirectory, conversionFile), upgradeFileVersion)
 	var header conversionHeader
 	if _, decodeErr := binary.Decode(content, binary.LittleEndian, &header); err != nil || decodeErr != nil {
 		return &conversion{}
@@ -194,7 +204,7 @@ func (n *node) advanceUpgrade(ctx context.Context, change *enginepb.PhaseChange)
 func (n *node) describeUpgrade(own replica.UpgradeStatus) *reprisev1.UpgradeStatus {
 	status := &reprisev1.UpgradeStatus{
 		MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: n.getActiveFormatVersion(), IsHistoryConverted: true,
-		Phase: reprisev1.UpgradePhase(own.Change.GetPhase()), Attempt: own.Change.GetAttempt(), Commit: n.upgrade.commit.Load(),
+		Phase: reprisev1.UpgradePhase(own.Change.GetPhase()), Attempt: own.Change.GetAttempt(), Commit: cmp.Or(n.upgrade.commit.Load(), n.upgradeCommit),
 		OpenTransactionCount: uint64(own.OpenTransactionCount), UnsettledWork: own.UnsettledWork,
 	}
 	for _, stream := range own.Streams {

@@ -17,6 +17,15 @@ import (
 // Export settles the groups of the backup, and writes the rows of each to upgrade.GetRowsPath. It holds the
 // states of all groups in memory.
 func (s *Source) Export(ctx context.Context, outputDirectory string) error {
+	return exportGroups(len(s.Groups), outputDirectory, func(group int, directory string, use func(*replica.LoadedCheckpoint) error) error {
+		return s.loadState(ctx, group, filepath.Join(directory, "state"), directory, use)
+	})
+}
+
+// groupLoader passes the state of a group to use. It may create directory.
+type groupLoader func(group int, directory string, use func(*replica.LoadedCheckpoint) error) error
+
+func exportGroups(groupCount int, outputDirectory string, load groupLoader) error {
 	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
 		return err
 	}
@@ -24,17 +33,18 @@ func (s *Source) Export(ctx context.Context, outputDirectory string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.exportGroups(ctx, nil, workingDirectory, outputDirectory), os.RemoveAll(workingDirectory))
+	var loadRemaining func(loaded []*replica.LoadedCheckpoint) error
+	loadRemaining = func(loaded []*replica.LoadedCheckpoint) error {
+		if len(loaded) == groupCount {
+			return exportCheckpoints(loaded, outputDirectory)
+		}
+		return load(len(loaded), filepath.Join(workingDirectory, fmt.Sprint(len(loaded))),
+			func(checkpoint *replica.LoadedCheckpoint) error { return loadRemaining(append(loaded, checkpoint)) })
+	}
+	return errors.Join(loadRemaining(nil), os.RemoveAll(workingDirectory))
 }
 
-// exportGroups loads the groups that follow loaded, and then exports all.
-func (s *Source) exportGroups(ctx context.Context, loaded []*replica.LoadedCheckpoint, workingDirectory, outputDirectory string) error {
-	if group := len(loaded); group < len(s.Groups) {
-		directory := filepath.Join(workingDirectory, fmt.Sprint(group))
-		return s.loadState(ctx, group, filepath.Join(directory, "state"), directory, func(checkpoint *replica.LoadedCheckpoint) error {
-			return s.exportGroups(ctx, append(loaded, checkpoint), workingDirectory, outputDirectory)
-		})
-	}
+func exportCheckpoints(loaded []*replica.LoadedCheckpoint, outputDirectory string) error {
 	if err := replica.SealCheckpoints(loaded); err != nil {
 		return err
 	}

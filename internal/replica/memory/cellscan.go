@@ -48,7 +48,7 @@ func (t *CellTable) visitMemoryCells(yield func(key uint64, content []byte) bool
 
 // BuildIndexes must be called once after Load. It builds the table's own index, and passes all cells to each of indexers,
 // in several calls. Different indexers run concurrently, and must not use the table. A content is valid only during the
-// call, and the results of FindBodies may be zeroed in it.
+// call. It is complete, because the index of later stages depends on the choice record.
 func (t *CellTable) BuildIndexes(indexers ...func(Cells)) {
 	startIndexers := func(cells Cells, tasks ...func()) (wait func()) {
 		for _, indexCells := range indexers {
@@ -64,7 +64,7 @@ func (t *CellTable) BuildIndexes(indexers ...func(Cells)) {
 	batch, otherBatch := new(rowstore.Batch), new(rowstore.Batch)
 	for file := range t.disk.visitLiveFiles {
 		for batchIndex := range file.GetBatchCount() {
-			t.disk.store.requireRead(file.ReadSummary(batchIndex, batch))
+			t.disk.store.requireRead(file.ReadBatch(batchIndex, batch))
 			wait()
 			rows := liveRows{file, batch}
 			wait = startIndexers(rows.visitCells, func() { rows.addToIndex(&t.disk.index) })

@@ -85,3 +85,15 @@ func newExportBackupCommand() *cobra.Command {
 		},
 	}
 }
+
+func newExportArchiveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "export-archive DIRECTORY",
+		Short:  "Write the state of each group at the archive's cut on standard input as rows",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return restore.ExportArchive(command.Context(), command.InOrStdin(), arguments[0])
+		},
+	}
+}

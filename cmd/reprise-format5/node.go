@@ -62,7 +62,7 @@ SIGINT and SIGTERM stop the node in these steps, each with a time limit. A secon
 				return err
 			}
 			output.waitUntilDrained(logFlushTimeout)
-			if errors.Is(err, node.ErrNeedsBridge) {
+			if config.Successor == "" { // Otherwise the successor selects the bridge.
 				return executeBridge(command)
 			}
 			return replaceProcess(command, config.Successor)
