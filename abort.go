@@ -33,15 +33,17 @@ type FollowUp struct {
 // Each call is recorded, and other branches may run meanwhile.
 //
 // The follow-up lasts, also across [Tx.Continue], until a later call or [Tx.ContinueWithFollowUp] replaces it. It
-// permits aborts only in the stage that calls StartOnAbort.
+// permits aborts only in the stage that calls StartOnAbort. If the first recorded call of the next stage is StartOnAbort too,
+// that call replaces it already at the commit, so no abort in between compensates the committed stage.
 //
 // The follow-up runs on this transaction's deployment and with its labels, under an ID that the outcome names. That ID begins
-// with this transaction's and contains ".reprise-abort.", which no other ID may contain. The follow-up learns the
-// cause from [Tx.GetParentAbort]. The abort releases all locks, and the reservations that followUp does not list.
+// with the first 192 bytes of this transaction's and ends with ".reprise-abort." and a number, as no other ID may. The follow-up
+// learns the cause from [Tx.GetParentAbort]. Before it gets any key, the abort releases the locks and the messages, and the
+// reservations that followUp does not list.
 // If the program is unknown or rejects the input, this transaction aborts with the code invalid_argument.
 func (tx *Tx) StartOnAbort(followUp FollowUp) {
 	request := tx.encodeFollowUp(&followUp)
-	tx.execution.SetFollowUp(request)
+	tx.execution.SetFollowUp(request, true)
 	tx.execution.AwaitChoice(request)
 }
 
@@ -88,7 +90,7 @@ type SentRequest struct {
 	HasReply bool
 }
 
-// GetParentAbort returns the abort that has started this transaction. isFollowUp is false if a client or [Tx.Start] has
+// GetParentAbort returns the abort that has started this transaction, in each of its stages. isFollowUp is false if a client or [Tx.Start] has
 // started it. Each call is recorded, and other branches may run meanwhile.
 func (tx *Tx) GetParentAbort() (abort Abort, isFollowUp bool) {
 	choice := tx.execution.AwaitChoice(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_PARENT_ABORT})

@@ -72,11 +72,11 @@ type Transaction struct {
 	Status Status
 	// Group is the home group.
 	Group int
-	// Result and Timestamp are set for a commit. An open transaction has the Result of its last committed stage.
+	// Result and Timestamp are set for a commit. An open or aborted transaction has the Result of its last committed stage.
 	Result    Value
 	Timestamp int64
 	// A stage that commits with Continue has an outcome of its own, under the ID from [GetStageID]. StageOf is then the ID of
-	// its transaction. Stage is the number of that stage, or of the present one of an open transaction that has continued.
+	// its transaction. Stage is the number of that stage, or of the present or aborted one of a transaction that has continued.
 	StageOf string
 	Stage   int
 	// EndTimeMicros is the log time of the outcome. Labels and Interventions also belong to an outcome.

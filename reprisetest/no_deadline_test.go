@@ -56,7 +56,7 @@ func TestTransactionWithoutDeadlineRetainsSurplusMessagesLikeADefaultDeadline(t 
 		{"message", 0, 8*oneDay + time.Hour, false},
 		{"message", 40 * oneDay, 30 * oneDay, true},
 		{"sleep", 0, 0, true},
-		{"stages", 0, 0, false},
+		{"stages", 0, 0, true},
 		{"stages", 40 * oneDay, 0, true},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {

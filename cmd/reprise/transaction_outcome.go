@@ -77,6 +77,9 @@ func printTransactions(command *cobra.Command, flags *clusterFlags, hasHeader bo
 			table.addRow(t.ID, t.Status, "-")
 		}
 		if !flags.printsJSON {
+			if t.Status == client.StatusAborted && t.Stage > 1 {
+				table.addRow("", "", fmt.Sprintf("stage %d has committed with %s", t.Stage-1, t.Result))
+			}
 			for _, request := range t.SentRequests {
 				table.addRow("", "", formatSentRequest(request.Endpoint, request.IdempotencyKey, request.HasReply))
 			}

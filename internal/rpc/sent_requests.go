@@ -19,10 +19,23 @@ func ToAPISentRequests(requests []*programpb.SentRequest) (converted []*reprisev
 
 // DecodeSideEffects returns the API's form of outcome.SideEffects, or nil if that is empty.
 func DecodeSideEffects(outcome *historypb.Outcome) *reprisev1.SideEffects {
-	var details programpb.Abort
-	// Apply has encoded them, and the history verifies its checksums.
-	if len(outcome.SideEffects) == 0 || details.UnmarshalVT(outcome.SideEffects) != nil {
+	details := decodeAbort(outcome)
+	if len(details.GetSentRequests()) == 0 && details.GetFollowUpId() == "" {
 		return nil
 	}
 	return &reprisev1.SideEffects{SentRequests: ToAPISentRequests(details.SentRequests), FollowUpId: details.FollowUpId}
+}
+
+// GetCommittedStageCount returns the number of stages that had committed before the abort of outcome.
+func GetCommittedStageCount(outcome *historypb.Outcome) uint32 {
+	return decodeAbort(outcome).GetCommittedStageCount()
+}
+
+func decodeAbort(outcome *historypb.Outcome) *programpb.Abort {
+	if len(outcome.SideEffects) == 0 {
+		return nil
+	}
+	details := &programpb.Abort{}
+	_ = details.UnmarshalVT(outcome.SideEffects) // Apply has encoded them, and the history verifies its checksums.
+	return details
 }

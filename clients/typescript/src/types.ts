@@ -85,7 +85,15 @@ export type Outcome<Result = unknown> = OutcomeFields &
   (
     | { status: "committed"; expired?: undefined; result: Result }
     | { status: "committed"; expired: true }
-    | { status: "aborted"; expired?: true; error_code: string; error_message?: string; release_pending: boolean }
+    | {
+        status: "aborted";
+        expired?: true;
+        error_code: string;
+        error_message?: string;
+        release_pending: boolean;
+        /** That of the last committed stage. */
+        result?: unknown;
+      }
   );
 
 export interface OpenTransaction {
@@ -96,7 +104,7 @@ export interface OpenTransaction {
   overdue?: boolean;
   /** The outcome of a stage that has continued has a derived `id`, and that of its transaction here. */
   stage_of?: string;
-  /** The number of that stage, or of the present one of an open transaction, whose `result` is that of the previous. */
+  /** The number of that stage, or of the present or aborted one of a transaction, whose `result` is that of the previous. */
   stage?: number;
   cancellation_pending?: boolean;
 }

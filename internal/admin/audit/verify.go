@@ -78,6 +78,7 @@ func Verify(file *File, execute Executor, trust Trust) ([]Check, error) {
 	}
 	v.checkSummary()
 	v.checkOutcome()
+	v.checkStage()
 	if err := v.checkReplay(execute); err != nil {
 		return nil, err
 	}
@@ -155,6 +156,22 @@ func (v *verification) checkOutcome() {
 	default:
 		v.addCheck("outcome", false, "status is %q with error_code %q, but the program %s",
 			outcome.Status, outcome.ErrorCode, buildSummary(nil, &programpb.Record{}, v.completion).Ending)
+	}
+}
+
+// checkStage compares the part of the ID that the hash omits with the record and the completion. It reports only a failure.
+func (v *verification) checkStage() {
+	var expectedStage uint32
+	isContinuation := func(effect *programpb.Effect) bool { return effect.Kind == programpb.EffectKind_EFFECT_KIND_CONTINUE }
+	if v.file.Outcome.Status == client.StatusCommitted && slices.ContainsFunc(v.completion.GetEffects(), isContinuation) {
+		expectedStage = engine.FindStageStart(v.file.Record).GetCommittedStageCount() + 1
+	}
+	expectedID := keyspace.TrimStage(v.file.TransactionID)
+	if expectedStage > 0 {
+		expectedID = keyspace.NewStageID(expectedID, expectedStage)
+	}
+	if v.file.TransactionID != expectedID {
+		v.addCheck("stage", false, "transaction_id is %q, but this outcome has the ID %q", v.file.TransactionID, expectedID)
 	}
 }
 

@@ -79,6 +79,7 @@ func TestVerifyReportsEachTampering(t *testing.T) {
 		"summary":          {func(f *File, _ *Trust) { f.Summary.Effects = f.Summary.Effects[:1] }, "summary", "summary.effects has no element 1"},
 		"outcome":          {func(f *File, _ *Trust) { f.Outcome = Outcome{Status: client.StatusAborted, ErrorCode: "quote_failed"} }, "outcome", "but the program commits"},
 		"cluster":          {func(f *File, _ *Trust) { f.ClusterID = "other" }, "signature", "no given key signed"},
+		"stage":            {func(f *File, _ *Trust) { f.TransactionID = client.GetStageID(f.TransactionID, 1) }, "stage", "but this outcome has the ID"},
 		"trusted hash":     {func(_ *File, trust *Trust) { trust.Hash = "ab" }, "hash", "the trusted hash is ab"},
 		"no key":           {func(_ *File, trust *Trust) { trust.Verifiers = nil }, "signature", "pass --public-key fuel-price=BASE64"},
 		"unsigned":         {func(_ *File, trust *Trust) { *trust = Trust{UnsignedEndpoints: []string{"fuel-price"}} }, "", "declared unsigned"},

@@ -3,6 +3,7 @@ package keyspace
 import (
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// followUpMarker is part of the ID of each follow-up, and of no other transaction ID.
+	// followUpMarker precedes the generated suffix of the ID of each follow-up.
 	followUpMarker = ".reprise-abort."
 	// maxFollowUpPrefixBytes leaves room for the marker, a hash and a counter within limits.MaxIDBytes.
 	maxFollowUpPrefixBytes = 192
@@ -38,10 +39,11 @@ func NewStageID(transactionID string, stage uint32) string {
 
 // SplitStageID reverses NewStageID. It returns id and zero for any other ID.
 func SplitStageID(id string) (transactionID string, stage uint32) {
-	transactionID, suffix, hasMarker := strings.Cut(id, stageMarker)
-	if !hasMarker {
+	index := strings.LastIndex(id, stageMarker)
+	if index < 0 {
 		return id, 0
 	}
+	transactionID, suffix := id[:index], id[index+len(stageMarker):]
 	stageText, counterText, _ := strings.Cut(suffix, ".")
 	number, err := strconv.ParseUint(stageText, 10, 32)
 	if err != nil || number == 0 || counterText == "" || len(suffix) > maxStageSuffixBytes {
@@ -67,10 +69,13 @@ func completeIDInShard(prefix []byte, otherID string) string {
 	}
 }
 
+// followUpSuffixPattern matches every result of NewFollowUpID, but not an ID that a follow-up derives from its own.
+var followUpSuffixPattern = regexp.MustCompile(regexp.QuoteMeta(followUpMarker) + `([0-9a-f]{32}\.)?[0-9]+$`)
+
 // CheckStartID returns an error if id is reserved for follow-ups or stages.
 func CheckStartID(id string) error {
-	if strings.Contains(id, followUpMarker) {
-		return fmt.Errorf("%q contains %q, which is reserved for the follow-ups of aborts", id, followUpMarker)
+	if strings.Contains(id, followUpMarker) && followUpSuffixPattern.MatchString(id) {
+		return fmt.Errorf("%q ends with %q and a number, which is reserved for the follow-ups of aborts", id, followUpMarker)
 	}
 	// NewStageID would complete a marker that lacks only its last character.
 	if strings.Contains(id, stageMarker) || strings.HasSuffix(id, stageMarker[:len(stageMarker)-1]) {

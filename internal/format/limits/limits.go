@@ -36,6 +36,10 @@ const (
 	MaxOperations  = 10_000
 	MaxSelectCases = 64
 	MaxLabels      = 8
+	// MaxIdleStages is how many stages in a row may commit under a pending cancellation without a message that preceded it.
+	MaxIdleStages = 16
+	// MaxTopicPositionBytes limits the positions that a stage inherits in topic keys with retained publications.
+	MaxTopicPositionBytes = 4 << 20
 	// MaxInterventions is how many of its latest cancellations, terminations and resolutions a transaction keeps.
 	MaxInterventions = 1000
 )

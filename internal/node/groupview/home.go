@@ -43,7 +43,10 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		input, record, completion, annotations = t.Input, t.Record, t.Ending.GetCompletion(), t.Annotations
 	case outcome != nil:
 		description.Summary = summarizeFinished(group, outcome, audit, home.Finished.Time)
-		description.Result, description.ErrorMessage = apipayload.New(outcome.Result), toValidText(outcome.ErrorMessage)
+		description.ErrorMessage = toValidText(outcome.ErrorMessage)
+		if outcome.ErrorCode == "" { // That of an abort becomes PreviousResult.
+			description.Result = apipayload.New(outcome.Result)
+		}
 		description.Timestamp, description.ReleasePending, description.DetailsExpired = outcome.Timestamp, outcome.ReleasePending, audit == nil
 		details := rpc.DecodeSideEffects(outcome)
 		description.SentRequests, description.FollowUpId = details.GetSentRequests(), details.GetFollowUpId()

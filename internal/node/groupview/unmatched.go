@@ -27,7 +27,7 @@ func describeUnmatchedMessage(
 	switch {
 	case len(mismatches) > 0:
 		described.Reason = strings.Join(mismatches, "; ")
-	case receiptIndex >= 0 && participation.Holds[receiptIndex].IsRejected:
+	case receiptIndex >= 0 && participation.Holds[receiptIndex].IsRejected && participation.Holds[receiptIndex].Operation.Id != engine.ConsumedMessageID:
 		described.Reason = "the transaction has rejected it"
 		described.RejectedOperation = new(engine.GetOperationID(participation.Holds[receiptIndex].Operation.Id))
 	case receiptIndex >= 0:

@@ -86,6 +86,8 @@ func fillTransaction(transaction *reprisev1.Transaction, outcome *historypb.Outc
 	transaction.Labels, transaction.Interventions = rpc.DecodeAnnotations(outcome.Annotations)
 	if transactionID, stage := keyspace.SplitStageID(outcome.Id); stage != 0 {
 		transaction.StageOf, transaction.Stage = new(transactionID), new(stage)
+	} else if count := rpc.GetCommittedStageCount(outcome); count > 0 {
+		transaction.Stage = new(count + 1)
 	}
 	if audit != nil {
 		transaction.Audit = convertAudit(outcome, audit)

@@ -2,12 +2,14 @@ package execution
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
 
 // stageState is what an execution has from the previous stage of its transaction, and leaves to the next.
@@ -22,6 +24,8 @@ type stageState struct {
 	continuation *programpb.Effect
 	// followUp is the START_ON_ABORT that the next stage inherits, or nil.
 	followUp *programpb.Operation
+	// isFollowUpProvisional is set if this stage has named followUp, but not for its commit.
+	isFollowUpProvisional bool
 }
 
 // ReservedAmount is an amount of the counter at Address.
@@ -84,7 +88,35 @@ func (e *Execution) Continue(program string, input []byte) {
 }
 
 // SetFollowUp replaces the follow-up that the next stage inherits. request is a START_ON_ABORT, or nil for none.
-func (e *Execution) SetFollowUp(request *programpb.Operation) { e.stage.followUp = request }
+// isProvisional lets a follow-up with which the next stage begins take its place.
+func (e *Execution) SetFollowUp(request *programpb.Operation, isProvisional bool) {
+	e.stage.followUp, e.stage.isFollowUpProvisional = request, isProvisional
+}
+
+// findNextFollowUp executes the first step of the next stage, which inherits the KEEP effects kept, and returns its
+// START_ON_ABORT or nil. An abort before the engine has that step would otherwise compensate the stage that has committed.
+func (e *Execution) findNextFollowUp(kept []*programpb.Effect) (followUp *programpb.Operation) {
+	w, continuation := e.workspace, e.stage.continuation
+	if w.isNested {
+		return nil
+	}
+	if w.nestedRuntime == nil {
+		w.nestedRuntime = NewRuntime(slices.Collect(maps.Values(w.programs))...)
+		w.nestedRuntime.workspace.isNested = true
+	}
+	marker := &programpb.Choice{StageStart: &programpb.StageStart{CommittedStageCount: e.stage.committedCount + 1, Reservations: kept}}
+	result := w.nestedRuntime.Execute(&programpb.Task{
+		TransactionId: e.transactionID, Name: continuation.Program, Input: continuation.Value, Record: protocol.AppendElement(nil, marker),
+	})
+	var step programpb.Step
+	_ = step.UnmarshalVT(result.Step) // This package has encoded it.
+	for _, issued := range step.Operations {
+		if issued.Kind == programpb.OperationKind_OPERATION_KIND_START_ON_ABORT {
+			followUp = issued
+		}
+	}
+	return followUp
+}
 
 // checkInheritedFollowUp returns an error if a migration would move the transaction away from the program of its follow-up.
 func (e *Execution) checkInheritedFollowUp() error {
@@ -115,7 +147,11 @@ func (e *Execution) appendStageEffects(effects []*programpb.Effect) []*programpb
 		amounts = append(amounts, ReservedAmount{change.address, -change.debit})
 	}
 	kept := NewKeepEffects(amounts)
-	if followUp := e.stage.followUp; followUp != nil {
+	followUp := e.stage.followUp
+	if e.stage.isFollowUpProvisional {
+		followUp = cmp.Or(e.findNextFollowUp(kept), followUp)
+	}
+	if followUp != nil {
 		continuation.FollowUp = wire.Encode(&programpb.Operation{
 			Kind: followUp.Kind, Endpoint: followUp.Endpoint, Body: followUp.Body, Amount: followUp.Amount,
 			Reservations: limitKeepEffects(followUp.Reservations, kept),

@@ -18,6 +18,9 @@ type workspace struct {
 	programs   map[string]Program
 	coroutines coroutinePool
 	cache      executionCache
+	// nestedRuntime serves findNextFollowUp, and has isNested set.
+	nestedRuntime *Runtime
+	isNested      bool
 	// shortExecution serves every task whose record is too short for the cache.
 	shortExecution Execution
 	// shortBuffer is its initial freeBuffer. strings serves it and the validation of messages.

@@ -65,6 +65,9 @@ const (
 	ResolutionFrozen   = home.ResolutionFrozen
 )
 
+// ConsumedMessageID is [progress.ConsumedMessageID].
+const ConsumedMessageID = progress.ConsumedMessageID
+
 // GetOperationID is [progress.GetOperationID].
 func GetOperationID(requestID uint32) uint32 { return progress.GetOperationID(requestID) }
 

@@ -49,6 +49,10 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 		s.home.RepeatRequest(source, message)
 	case exchange.KindQueryRecipient:
 		s.home.HandleRecipientQuery(source, message.Recipient)
+	case exchange.KindQueryCursors:
+		s.home.HandleCursorQuery(source, message.Cursors)
+	case exchange.KindReportCursors:
+		s.home.HandleCursorReport(message.Cursors)
 
 	case exchange.KindRequest:
 		s.participant.HandleRemoteRequest(source, message)

@@ -329,6 +329,11 @@ func (s *State) ListUnresolvedRequests(first uint64) (page home.UnresolvedPage) 
 // BeginScan is [home.State.BeginScan].
 func (s *State) BeginScan() home.ScanCursor { return s.home.BeginScan() }
 
+// ContinueScanAfter is [home.State.ContinueScanAfter].
+func (s *State) ContinueScanAfter(cursor *home.ScanCursor, previousLastNumber uint64, timerLimit int, visit func(*home.Transaction) bool) (isComplete bool) {
+	return s.home.ContinueScanAfter(cursor, previousLastNumber, timerLimit, visit)
+}
+
 // ContinueScan is [home.State.ContinueScan].
 func (s *State) ContinueScan(cursor *home.ScanCursor, timerLimit int, visit func(*home.Transaction) bool) (isComplete bool) {
 	return s.home.ContinueScan(cursor, timerLimit, visit)

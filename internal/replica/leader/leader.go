@@ -121,7 +121,7 @@ func New(c Config) *Leader {
 		ReadIndex: c.ReadIndex, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
 	})
 	l.migrator = migration.New(migration.Config{
-		Group: c.Self.Group, State: c.State, Tasks: c.Tasks, ProposeMigration: l.proposeMigration,
+		Group: c.Self.Group, State: c.State, Tasks: c.Tasks, ProposeMigration: l.proposeMigration, After: c.Stage.After,
 	})
 	l.startScheduler()
 	l.deadlocks = l.newDeadlockDetector()

@@ -64,9 +64,6 @@ func (t *Transaction) HashExecution(deploymentDigest []byte) engine.Digest {
 	return engine.HashExecution(deploymentDigest, t.ID, t.Program, t.Input, t.Record)
 }
 
-// CanMigrate reports whether the transaction's program has not ended.
-func (t *Transaction) CanMigrate() bool { return t.Status != Undecided && t.Status != Ending }
-
 // GetByteCount returns the size of the fields that a partial copy lacks.
 func (t *Transaction) GetByteCount() int { return len(t.Input) + len(t.Record) + len(t.Completion) }
 

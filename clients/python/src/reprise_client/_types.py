@@ -71,7 +71,7 @@ class Audit:
 
 @dataclass(slots=True)
 class Transaction:
-    """The state of a transaction. `result` is None unless it has committed and has not expired."""
+    """The state of a transaction. `result` is None unless it or a stage has committed, and it has not expired."""
 
     id: str
     status: Literal["not_found", "open", "committed", "aborted"]

@@ -14,6 +14,15 @@ import (
 // both programs are released together, that is the parent's own deployment, which also follows a migration. The code of
 // a migration's target may need the child's release of that time, or still the earlier one, so each adds a fallback.
 
+// ListFallbackSequences returns the sequences of the start and the migrations of the transaction with the given number, in
+// ascending order. A later stage, a follow-up and a moved transaction have that of the start among migrationSequences.
+func ListFallbackSequences(number uint64, migrationSequences []uint64) []uint64 {
+	if len(migrationSequences) > 0 && migrationSequences[0] <= number {
+		return slices.Clone(migrationSequences)
+	}
+	return append([]uint64{number}, migrationSequences...)
+}
+
 // HasOtherActivation reports whether any deployment but the given one has been activated from minSequence on.
 func (s *State) HasOtherActivation(deployment *enginepb.Deployment, minSequence uint64) bool {
 	return slices.ContainsFunc(s.activations, func(a *enginepb.Activation) bool {

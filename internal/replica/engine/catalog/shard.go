@@ -21,7 +21,7 @@ func (s *State) DescribeCatalog() *exportpb.Header {
 		}
 	}
 	for _, a := range s.activations {
-		header.PastActivations = append(header.PastActivations, &exportpb.Activation{Time: a.Time, Digest: a.Digest})
+		header.PastActivations = append(header.PastActivations, &exportpb.Activation{Sequence: a.Sequence, Time: a.Time, Digest: a.Digest})
 	}
 	return header
 }
@@ -63,10 +63,38 @@ func (s *State) listMissedActivations(source *exportpb.Header, hasShards bool) [
 	return missed
 }
 
-// ListFallbackSequences returns Transaction.migration_sequences for a transaction that started at startTime in another group.
-func (s *State) ListFallbackSequences(startTime int64) []uint64 {
-	if index := slices.IndexFunc(s.activations, func(a *enginepb.Activation) bool { return a.Time > startTime }); index >= 0 {
-		return []uint64{s.activations[index].Sequence}
+// TranslateFallbackSequences returns Transaction.migration_sequences for a transaction that moves here, and gets the given
+// number. sequences are those of its start and its migrations in the group with the catalog source.
+func (s *State) TranslateFallbackSequences(source *exportpb.Header, sequences []uint64, number uint64) (translated []uint64) {
+	for _, sequence := range sequences {
+		own := number
+		if len(s.activations) > 0 {
+			own = max(own, s.activations[len(s.activations)-1].Sequence+1)
+		}
+		if index := slices.IndexFunc(source.PastActivations, func(a *exportpb.Activation) bool { return a.Sequence >= sequence }); index >= 0 {
+			own = cmp.Or(s.findOwnActivation(source.PastActivations[index]).GetSequence(), own)
+		}
+		translated = append(translated, own)
 	}
-	return nil
+	slices.Sort(translated)
+	translated = slices.Compact(translated)
+	if slices.Equal(translated, []uint64{number}) {
+		return nil
+	}
+	return translated
+}
+
+// findOwnActivation returns this group's activation of the same deployment that is closest in time to foreign. Without one,
+// it returns the first that follows foreign, or nil.
+func (s *State) findOwnActivation(foreign *exportpb.Activation) (found *enginepb.Activation) {
+	getDistance := func(a *enginepb.Activation) int64 { return max(a.Time-foreign.Time, foreign.Time-a.Time) }
+	for _, a := range s.activations {
+		if bytes.Equal(a.Digest, foreign.Digest) && (found == nil || getDistance(a) < getDistance(found)) {
+			found = a
+		}
+	}
+	if index := slices.IndexFunc(s.activations, func(a *enginepb.Activation) bool { return a.Time > foreign.Time }); found == nil && index >= 0 {
+		return s.activations[index]
+	}
+	return found
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -51,6 +52,8 @@ type retentionRow struct{ deployment, endDay, startDay uint64 }
 type startClass struct {
 	retentionRow
 	startMinute uint64
+	// firstDay is that of the start, or in a follow-up that of the start of its first ancestor.
+	firstDay uint64
 }
 
 // startIndex tells since when transactions are open. Most starts and outcomes change only classCounts.
@@ -67,7 +70,7 @@ type startIndex struct {
 // addClass adds sign to the count of class, and reports whether that has become 1 from 0, or 0.
 func (x *startIndex) addClass(class startClass, sign int) (hasChanged bool) {
 	hash := class.startMinute
-	for _, word := range [...]uint64{class.deployment, class.endDay, class.startDay} {
+	for _, word := range [...]uint64{class.deployment, class.endDay, class.startDay, class.firstDay} {
 		hash = flatmap.HashNumber(hash ^ hash>>32 + word)
 	}
 	count := x.classCounts.Get(hash, class)
@@ -82,7 +85,7 @@ func (x *startIndex) addClass(class startClass, sign int) (hasChanged bool) {
 	return *count == 0
 }
 
-// hasStartBefore reports whether an open transaction of deployment has started before startTime, or on that day.
+// hasStartBefore reports whether an open transaction of deployment, or an ancestor of it, has started before startTime, or on that day.
 func (x *startIndex) hasStartBefore(deployment uint32, startTime int64) bool {
 	return x.days.rows.GetFirstRank(uint64(deployment)) < uint64(startTime)
 }
@@ -114,7 +117,10 @@ func (s *State) CountTransaction(t *enginepb.Transaction, sign int) {
 
 // IndexStart is the part of CountTransaction that a snapshot lacks.
 func (s *State) IndexStart(t *enginepb.Transaction, sign int) {
-	x, class := &s.starts, startClass{retentionRow{deployment: uint64(t.Deployment)}, truncateTime(t.StartTime, minuteMicroseconds)}
+	x, class := &s.starts, startClass{
+		retentionRow{deployment: uint64(t.Deployment)},
+		truncateTime(t.StartTime, minuteMicroseconds), truncateTime(cmp.Or(t.AncestorStartTime, t.StartTime), dayMicroseconds),
+	}
 	if HasDeadline(t) {
 		class.startDay, class.endDay = truncateTime(t.StartTime, dayMicroseconds), math.MaxInt64
 	} else {
@@ -123,7 +129,7 @@ func (s *State) IndexStart(t *enginepb.Transaction, sign int) {
 	if !x.addClass(class, sign) {
 		return
 	}
-	x.days.addRow(startRow{class.deployment, truncateTime(t.StartTime, dayMicroseconds)}, sign)
+	x.days.addRow(startRow{class.deployment, class.firstDay}, sign)
 	x.minutes.addRow(class.startMinute, sign)
 	if class.endDay == 0 {
 		x.defaultRetentions.addRow(startRow{class.deployment, class.startMinute}, sign)

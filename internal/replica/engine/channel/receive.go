@@ -280,7 +280,7 @@ const holdPruningInterval = 64
 // RejectMessage makes the message of a request available again. The hold stays, so that p is not granted it in a loop.
 func (s *State) RejectMessage(p *holds.Participation, requestID uint32) {
 	if p != nil && requestID == progress.AllRejections {
-		s.releaseRejectedHolds(p, func(*holds.Hold) bool { return true })
+		s.releaseRejectedHolds(p, func(h *holds.Hold) bool { return h.ID != progress.ConsumedMessageID })
 	}
 	if h := p.FindHold(requestID); h != nil && h.Message != 0 && !h.IsRejected {
 		h.IsRejected = true

@@ -60,5 +60,8 @@ func (s *State) ReadDeadline(message *Message) int64 {
 	return s.NewDueTime(message.TimeToDeadline).Time
 }
 
+// HasConsumedMessages is the operation ID of a PREPARED whose group belongs in Ending.consumed_message_owners.
+const HasConsumedMessages = 1
+
 // MinTimeAfterWait is the least time that a default deadline leaves between the timeout of a wait and the abort.
 const MinTimeAfterWait = time.Hour

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/catalog"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 )
 
@@ -37,7 +38,9 @@ func (s *State) TranslateRows(commit *Commit) {
 			t.translateTime(&row.ExpiryMonotonicTime)
 		}
 		for _, row := range batch.Transactions {
+			sequences := catalog.ListFallbackSequences(row.Number, row.MigrationSequences)
 			row.Number = commit.TranslateNumber(row.Number)
+			row.MigrationSequences = s.catalog.TranslateFallbackSequences(commit.Batches[0].Header, sequences, row.Number)
 			t.translateTransaction(row)
 		}
 		for _, row := range batch.Participations {

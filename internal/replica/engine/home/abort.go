@@ -140,9 +140,9 @@ func (s *State) setFollowUp(t *Transaction, pending *enginepb.PendingOperation, 
 func (s *State) startFollowUp(parent *Transaction) (t *Transaction, kept []progress.Effect) {
 	s.UsedWork += derivedIDWork
 	start, failure := parent.FollowUp, parent.Ending.Failure
-	start.Id, start.Deployment = keyspace.NewFollowUpID(parent.Id), parent.Deployment
-	start.Annotations = parent.encodeLabels()
-	t = s.openTransaction(start)
+	start.Id, t = keyspace.NewFollowUpID(parent.Id), s.createTransaction(s.TakeSequence())
+	t.inheritFromParent(parent)
+	s.openTransaction(t, start)
 	t.ParentAbort = wire.Encode(&programpb.Abort{
 		TransactionId: parent.Id, ErrorCode: failure.Code, ErrorMessage: strings.ToValidUTF8(failure.Message, "\ufffd"),
 		SentRequests: s.ListSentRequests(parent), CommittedStageCount: parent.GetCommittedStageCount(),
@@ -245,7 +245,11 @@ func (s *State) ListSentRequests(t *Transaction) (requests []*programpb.SentRequ
 
 // encodeSideEffects returns Outcome.side_effects for t, which has aborted or committed.
 func (s *State) encodeSideEffects(t *Transaction) []byte {
-	if len(t.SentRequests)+len(t.Pending) == 0 && t.FollowUp == nil {
+	var committedStageCount uint32
+	if t.Phase == phaseAborting {
+		committedStageCount = t.GetCommittedStageCount()
+	}
+	if len(t.SentRequests)+len(t.Pending) == 0 && t.FollowUp == nil && committedStageCount == 0 {
 		return nil
 	}
 	requests := s.ListSentRequests(t)
@@ -257,8 +261,8 @@ func (s *State) encodeSideEffects(t *Transaction) []byte {
 		}
 		requests = slices.DeleteFunc(requests, (*programpb.SentRequest).GetHasReply)
 	}
-	if len(requests) == 0 && t.FollowUp.GetId() == "" {
+	if len(requests) == 0 && t.FollowUp.GetId() == "" && committedStageCount == 0 {
 		return nil
 	}
-	return wire.Encode(&programpb.Abort{SentRequests: requests, FollowUpId: t.FollowUp.GetId()})
+	return wire.Encode(&programpb.Abort{SentRequests: requests, FollowUpId: t.FollowUp.GetId(), CommittedStageCount: committedStageCount})
 }

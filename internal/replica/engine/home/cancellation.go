@@ -5,18 +5,20 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/annotations"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 )
 
 // A cancellation lets a transaction run on the inputs that preceded it, and aborts it where it would wait for a later one
-// or issue a request with effects. It has no bound of time or steps, suspends no request and hides no input:
+// or issue a request with effects. It has no bound of time or of steps in one stage, suspends no request and hides no input:
 //
 //  1. Each wait is awaited until the owners of its keys report it as blocked; see cancellation_checks.go.
 //  2. Every answer is recorded as usual. One that is not late sets Cancellation.HasWork.
 //  3. A step runs only with HasWork, and only once no SELECT is awaited, so that it sees every earlier message.
 //  4. The transaction aborts once it has no work and all its operations are blocked.
+//  5. A new stage has work, unless limits.MaxIdleStages in a row have committed without an earlier message.
 //
 // A cancellation that is refused has therefore only delayed steps. abort.go describes the one that a deadline begins.
 
@@ -151,6 +153,7 @@ func (s *State) beginCancellation(t *Transaction) {
 	}
 	t.Cancellation = &enginepb.Cancellation{
 		Sequence: s.TakeSequence(), StartTime: s.Root.Time, HasWork: t.Runnable, Cuts: []*enginepb.GroupCut{s.NewCut()},
+		EarlyMessageCount: 1, // The present stage may have received one already.
 	}
 	s.Root.CancellationCount++
 	for _, pending := range t.Pending {
@@ -170,6 +173,15 @@ func (s *State) deleteCancellation(t *Transaction) {
 	}
 }
 
+// continueCancellation is called when the next stage has inherited c.
+func continueCancellation(c *enginepb.Cancellation) {
+	c.IdleStageCount++
+	if c.EarlyMessageCount > 0 {
+		c.IdleStageCount, c.EarlyMessageCount = 0, 0
+	}
+	c.HasWork = c.IdleStageCount < limits.MaxIdleStages
+}
+
 // permitsStep reports whether the cancellation of t, if it has one, lets the next step run.
 func (t *Transaction) permitsStep() bool {
 	c := t.Cancellation
@@ -181,6 +193,7 @@ func (s *State) admitStep(t *Transaction, step *progress.Step) bool {
 	s.scheduleReview(t)
 	c := t.Cancellation
 	c.HasWork, c.IsRequested = false, c.IsRequested && !step.CancellationDisabled
+	c.EarlyMessageCount -= min(c.EarlyMessageCount, uint32(len(step.Rejections)))
 	if !c.IsRequested && !t.isBoundByDeadline() {
 		s.deleteCancellation(t)
 		return true

@@ -98,6 +98,16 @@ func (s *State) sendCheck(t *Transaction, awaited *enginepb.AwaitedOperation, gr
 	s.exchange.SendMessage(group, message)
 }
 
+// repeatAllChecks voids the answers in flight. An owner that has returned a request reports its wait as blocked.
+func (s *State) repeatAllChecks(t *Transaction) {
+	t.Cancellation.Sequence = s.TakeSequence()
+	for _, awaited := range t.Cancellation.Awaited {
+		for _, group := range awaited.UncheckedGroups {
+			s.sendCheck(t, awaited, int(group))
+		}
+	}
+}
+
 // HandleChecked records an owner's answer to a CHECK.
 func (s *State) HandleChecked(source int, message *exchange.Message) {
 	t := s.expireOrModifyTransaction(message.Transaction)
@@ -164,8 +174,12 @@ func (s *State) observeGrant(t *Transaction, source int, choice *programpb.Choic
 		return
 	}
 	cut := core.FindCut(t.Cancellation, source)
-	if awaited.IsPoll || sequence == exchange.EarlyPublication ||
-		slices.Contains(awaited.UncheckedGroups, uint32(source)) && (cut == nil || sequence <= cut.Sequence) {
+	isEarly := sequence == exchange.EarlyPublication ||
+		slices.Contains(awaited.UncheckedGroups, uint32(source)) && (cut == nil || sequence <= cut.Sequence)
+	if isEarly {
+		t.Cancellation.EarlyMessageCount++
+	}
+	if isEarly || awaited.IsPoll {
 		s.countAsWork(t, awaited.Id)
 	}
 }

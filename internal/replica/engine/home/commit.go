@@ -128,6 +128,9 @@ func (s *State) HandlePrepared(source int, message *exchange.Message) {
 		return
 	}
 	t.removeAwaited(source)
+	if message.OperationID == exchange.HasConsumedMessages && t.Ending.HasContinuation {
+		t.Ending.ConsumedMessageOwners = append(t.Ending.ConsumedMessageOwners, uint32(source))
+	}
 	t.Ending.Timestamp = max(t.Ending.Timestamp, message.Timestamp)
 	s.commitIfReady(t)
 }
@@ -148,6 +151,10 @@ func (s *State) commitIfReady(t *Transaction) {
 	if failure, isWaiting := s.participant.CheckLocal(&t.local); isWaiting {
 		return
 	} else if failure != nil {
+		s.failCommit(t, failure)
+		return
+	}
+	if failure := t.checkTopicCursors(); failure != nil {
 		s.failCommit(t, failure)
 		return
 	}
@@ -255,6 +262,7 @@ func (s *State) reportAbort(t *Transaction) {
 	s.timers.Delete(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
 	outcome := s.History.NewOutcome()
 	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message
+	outcome.Result = progress.FindStageStart(t.Record).GetResult()
 	outcome.ReleasePending, outcome.SideEffects = len(t.Ending.Awaited) > 0, s.encodeSideEffects(t)
 	s.recordOutcome(t, outcome)
 }

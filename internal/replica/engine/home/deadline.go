@@ -17,6 +17,14 @@ import (
 // HasDeadline reports whether t has a deadline. Otherwise GetDeadline only orders it in scans.
 func (t *Transaction) HasDeadline() bool { return catalog.HasDeadline(&t.Transaction) }
 
+func (t *Transaction) getEarliestDeadline() int64 {
+	deadline := t.GetDeadline()
+	for _, extension := range t.DeadlineExtensions {
+		deadline = min(deadline, extension.PreviousDeadline)
+	}
+	return deadline
+}
+
 // startDeadline sets the start time and the deadline of the new transaction t. duration is that of its start.
 func (s *State) startDeadline(t *Transaction, duration int64) {
 	t.StartTime, t.Duration = s.Root.Time, limits.NoDeadline.Microseconds()

@@ -44,6 +44,9 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 		ForbidsAbort: t.ForbidsAbort, SentRequests: t.SentRequests, MissedDeadline: t.MissedDeadline,
 		FollowUp: core.ExportStart(t.FollowUp), FollowUpReservations: t.FollowUpReservations, ParentAbort: t.ParentAbort, Annotations: t.Annotations,
 	}
+	if earliest := t.getEarliestDeadline(); earliest != row.Deadline {
+		row.EarliestDeadline = earliest
+	}
 	if t.Cancellation.GetIsRequested() {
 		row.CancellationRequestTime = t.Cancellation.StartTime
 	}

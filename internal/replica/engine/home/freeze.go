@@ -19,7 +19,13 @@ func (s *State) isListed(number uint64) bool {
 // The shard would otherwise not settle while such transactions begin. t takes no step, so no other group has an answer for it.
 func (s *State) listSuccessor(t *Transaction, kept []progress.Effect) {
 	isMoving := func(e progress.Effect) bool { return s.IsMoving(e.GetShard()) }
-	if slices.ContainsFunc(kept, isMoving) && !s.IsMoving(keyspace.GetTransactionShard(t.Id)) {
+	if slices.ContainsFunc(kept, isMoving) {
+		s.addSuccessorToList(t)
+	}
+}
+
+func (s *State) addSuccessorToList(t *Transaction) {
+	if !s.IsMoving(keyspace.GetTransactionShard(t.Id)) && !s.exchange.IsInList(t.local.GetReference()) {
 		s.exchange.AddToSourceList(t.local.GetReference())
 	}
 }

@@ -41,9 +41,13 @@ func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint3
 	t.StartDigest, t.UsesFetchIds, t.Runnable = row.StartDigest, row.UsesFetchIds, row.IsRunnable
 	t.OperationCount, t.Participants, t.RejectedOperations = row.OperationCount, row.Participants, row.RejectedOperations
 	t.CancellationCount, t.CancellationHash = row.CancellationCount, row.CancellationHash
-	t.CancellationDisabled, t.TopicCursors, t.RecentRejections = row.CancellationDisabled, row.TopicCursors, row.RecentRejections
+	t.CancellationDisabled, t.RecentRejections = row.CancellationDisabled, row.RecentRejections
+	t.advanceTopicCursors(row.TopicCursors...) // Format version 5 has not sorted them.
 	t.MigrationSequences, t.RetentionStartTime, t.RetentionEndTime = row.MigrationSequences, row.RetentionStartTime, row.RetentionEndTime
 	t.AncestorStartTime = row.AncestorStartTime
+	if row.EarliestDeadline != 0 { // Without a sequence, the extension precedes every scan.
+		t.DeadlineExtensions = []*enginepb.DeadlineExtension{{PreviousDeadline: row.EarliestDeadline}}
+	}
 	s.catalog.CountTransaction(&t.Transaction, 1)
 	if row.IsHeldAfterPanic || row.MayHaveReadDamagedKey {
 		s.importHeldState(t, row)

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine/catalog"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 )
 
@@ -199,5 +200,5 @@ func (s *State) recordMigrationSequence(t *Transaction, target *enginepb.Deploym
 }
 
 func (t *Transaction) listFallbackSequences() []uint64 {
-	return append([]uint64{t.Number}, t.MigrationSequences...)
+	return catalog.ListFallbackSequences(t.Number, t.MigrationSequences)
 }

@@ -90,18 +90,18 @@ func (s *State) sendRequest(
 	if group == s.Group {
 		s.participant.HandleRequest(&t.local, requested, cases, s.getLocalTimeout(pending), 0)
 	} else {
-		s.sendRemoteRequest(t, pending, group, requested)
+		s.exchange.SendMessage(group, s.newRemoteRequest(t, pending, requested))
 	}
 }
 
-func (s *State) sendRemoteRequest(t *Transaction, pending *enginepb.PendingOperation, group int, requested *progress.Request) {
+func (s *State) newRemoteRequest(t *Transaction, pending *enginepb.PendingOperation, requested *progress.Request) *exchange.Message {
 	message := s.exchange.NewMessage(exchange.KindRequest, t.Number)
 	message.Request = requested
 	if requested.IsWait() {
 		s.exchange.WriteTimeout(message, pending)
 		message.TimeToDeadline = s.getTimeToDeadline(t)
 	}
-	s.exchange.SendMessage(group, message)
+	return message
 }
 
 // sendSelectRequests sends each group its share of the cases. A topic's waiters stay in the home group.

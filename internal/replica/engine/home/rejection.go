@@ -1,7 +1,6 @@
 package home
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
@@ -56,8 +55,8 @@ func (s *State) rejectMessages(t *Transaction, step *progress.Step) {
 		for _, rejection := range t.retractMessages(step, rejections) {
 			markers = progress.AppendChoice(markers, &programpb.Choice{Rejection: rejection})
 		}
-		t.applyTopicCursors(step)
 	}
+	t.applyTopicCursors(step)
 	if len(markers) > 0 || len(t.Record) > limits.MaxRecordBytes {
 		s.extendRecord(t, markers)
 	}
@@ -128,7 +127,7 @@ func (t *Transaction) retractMessages(step *progress.Step, rejections []*program
 			break
 		}
 		issued.ID, issued.Digest = rejectedID+progress.AttemptStride, choice.Digest
-		t.advanceTopicCursor(issued, choice)
+		t.skipPublication(issued, choice)
 		t.RecentRejections = append(t.RecentRejections[max(len(t.RecentRejections)-maxRecentRejections+1, 0):], &programpb.Choice{
 			Rejection: rejection, MessageId: strings.Clone(choice.MessageId), Sender: strings.Clone(choice.Sender),
 		})
@@ -137,43 +136,6 @@ func (t *Transaction) retractMessages(step *progress.Step, rejections []*program
 		rejections, offsets = rejections[:len(rejections)-1], offsets[:len(offsets)-1]
 	}
 	return rejections
-}
-
-func (t *Transaction) findTopicCursor(address []byte) *programpb.SelectCase {
-	for _, cursor := range t.TopicCursors {
-		if bytes.Equal(cursor.Address, address) {
-			return cursor
-		}
-	}
-	return nil
-}
-
-// advanceTopicCursor makes t skip the publication of choice, which its program no longer knows.
-func (t *Transaction) advanceTopicCursor(issued *progress.Operation, choice *programpb.Choice) {
-	for _, c := range issued.DecodedCases {
-		if c.Index != choice.CaseIndex || !progress.IsTopic(c.Address) {
-			continue
-		}
-		if t.findTopicCursor(c.Address) == nil {
-			t.TopicCursors = append(t.TopicCursors, &programpb.SelectCase{Address: bytes.Clone(c.Address)})
-		}
-		cursor := t.findTopicCursor(c.Address)
-		cursor.AfterSequence = max(cursor.AfterSequence, choice.Number)
-	}
-}
-
-func (t *Transaction) applyTopicCursors(step *progress.Step) {
-	for i := 0; i < len(step.Operations) && len(t.TopicCursors) > 0; i++ {
-		issued, decoded := &step.Operations[i], &programpb.Operation{}
-		tables.DecodeMessage(issued.Cases, decoded)
-		for _, c := range decoded.Cases {
-			c.AfterSequence = max(c.AfterSequence, t.findTopicCursor(c.Address).GetAfterSequence())
-		}
-		if len(decoded.Cases) > 0 {
-			issued.Cases = wire.Encode(decoded)
-			issued.DecodedCases = issued.AppendCases(nil)
-		}
-	}
 }
 
 // releaseRejections lets a transaction that changes its deployment receive the channel messages that it has rejected.

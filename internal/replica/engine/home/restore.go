@@ -37,11 +37,7 @@ func (t *Transaction) getSourceExpiryTime() int64 {
 	if !t.HasDeadline() {
 		return 0
 	}
-	deadline := t.GetDeadline()
-	for _, extension := range t.DeadlineExtensions {
-		deadline = min(deadline, extension.PreviousDeadline)
-	}
-	return max(t.StartTime, deadline)
+	return max(t.StartTime, t.getEarliestDeadline())
 }
 
 // checkRestoredRequest is called for a new request with effects in a restored group.

@@ -29,8 +29,13 @@ func (s *State) BeginScan() ScanCursor {
 // ContinueScan advances cursor over at most timerLimit deadlines, and calls visit for each transaction until it
 // returns false. It reports whether the scan is complete.
 func (s *State) ContinueScan(cursor *ScanCursor, timerLimit int, visit func(*Transaction) bool) (isComplete bool) {
+	return s.ContinueScanAfter(cursor, 0, timerLimit, visit)
+}
+
+// ContinueScanAfter is ContinueScan without the transactions of an earlier scan, which had previousLastNumber.
+func (s *State) ContinueScanAfter(cursor *ScanCursor, previousLastNumber uint64, timerLimit int, visit func(*Transaction) bool) (isComplete bool) {
 	for i := range timerLimit {
-		if i%tables.PrefetchBatchSize == 0 {
+		if i%tables.PrefetchBatchSize == 0 && previousLastNumber == 0 {
 			s.prefetchScan(*cursor)
 		}
 		timer, exists := s.seekScanPosition(cursor)
@@ -38,7 +43,7 @@ func (s *State) ContinueScan(cursor *ScanCursor, timerLimit int, visit func(*Tra
 			return true
 		}
 		cursor.Next = getSuccessor(timer)
-		if s.isScanned(cursor, timer) && !visit(s.FindTransaction(s.extensions.getPresentNumber(timer))) {
+		if timer.Value > previousLastNumber && s.isScanned(cursor, timer) && !visit(s.FindTransaction(s.extensions.getPresentNumber(timer))) {
 			break
 		}
 	}

@@ -70,8 +70,7 @@ func (s *State) removeTransaction(t *Transaction) {
 // AdoptTransaction opens a transaction from another group. The caller adds the holds of row to the result.
 func (s *State) AdoptTransaction(row *exportpb.Transaction) *holds.Participation {
 	holdRows := row.Holds
-	// The sequences of activations differ between groups.
-	row.Holds, row.MigrationSequences = nil, s.catalog.ListFallbackSequences(row.StartTime)
+	row.Holds = nil
 	t := s.importTransaction(row, formatversion.Latest)
 	row.Holds = holdRows
 	if s.AreTimersStopped() {

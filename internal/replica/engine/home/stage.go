@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"strings"
 
-	"github.com/gendry-freight/reprise/internal/format/annotations"
-	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -32,20 +30,14 @@ func (s *State) openNextStage(t *Transaction) *Transaction {
 	s.UsedWork += derivedIDWork
 	continuation, kept := progress.FindContinuation(t.Ending.Completion)
 	next := s.createTransaction(s.TakeSequence())
-	next.Id, next.Program, next.Input = strings.Clone(t.Id), strings.Clone(continuation.Program), bytes.Clone(continuation.Value)
-	next.Deployment, next.StartDigest, next.Annotations = t.Deployment, s.getStartDigest(t), t.encodeLabels()
-	next.StartTime, next.Duration, next.HasDefaultDeadline, next.MissedDeadline = t.StartTime, t.Duration, t.HasDefaultDeadline, t.MissedDeadline
-	next.ScanNumber, next.DeadlineExtensions, next.MigrationSequences = t.getScanNumber(), t.DeadlineExtensions, t.MigrationSequences
-	if t.GetCommittedStageCount() == 0 {
-		next.MigrationSequences = t.listFallbackSequences()
-	}
-	if !t.HasDeadline() { // A recurring job must not retain every message since its first stage.
-		next.RetentionStartTime, next.RetentionEndTime = s.Root.Time, s.Root.Time+limits.DefaultDeadline.Microseconds()
-	}
+	t.StartDigest = s.getStartDigest(t)
+	next.inheritFromStage(t, s.Root.Time)
+	next.Program, next.Input = strings.Clone(continuation.Program), bytes.Clone(continuation.Value)
+	s.inheritTopicCursors(next, continuation.TopicCursors)
 	s.beginSuccessor(next, kept, &programpb.StageStart{
-		CommittedStageCount: t.GetCommittedStageCount() + 1, Result: progress.FindResult(t.Ending.Completion), TopicCursors: continuation.TopicCursors,
-		FollowUp: progress.DecodeFollowUp(continuation),
+		CommittedStageCount: t.GetCommittedStageCount() + 1, Result: progress.FindResult(t.Ending.Completion), FollowUp: progress.DecodeFollowUp(continuation),
 	})
+	s.inheritConsumedMessages(t, next)
 	s.participant.KeepReservations(&t.local, &next.local, t.local.Effects)
 
 	monotonicDeadline := s.timers.GetMonotonicTime(timers.Deadline, 0, t.Number)
@@ -57,13 +49,27 @@ func (s *State) openNextStage(t *Transaction) *Transaction {
 	if next.MissedDeadline != 0 {
 		s.Root.OverdueTransactionCount++
 	}
-	// The cuts remain, so a stream of later messages cannot delay the cancellation by one stage after another.
-	next.Cancellation, t.Cancellation = t.Cancellation, nil
 	if next.Cancellation != nil {
-		next.Cancellation.HasWork = true
+		continueCancellation(next.Cancellation)
 	}
 	s.scheduleReview(next)
 	return next
+}
+
+// inheritConsumedMessages keeps next from the messages for several consumers that t or an earlier stage has received.
+func (s *State) inheritConsumedMessages(t, next *Transaction) {
+	for _, group := range t.Ending.ConsumedMessageOwners {
+		next.addParticipant(int(group))
+	}
+	if s.participant.KeepConsumedMessages(&t.local, &next.local) {
+		next.addParticipant(s.Group)
+	} else if len(t.Ending.ConsumedMessageOwners) == 0 {
+		return
+	}
+	// As in listSuccessor. The shards of those messages are unknown here.
+	if s.exchange.IsInList(t.local.GetReference()) {
+		s.addSuccessorToList(next)
+	}
 }
 
 // adoptInheritedFollowUp is part of the abort of t. Until then that follow-up is only in the marker, so it permits no abort.
@@ -90,11 +96,6 @@ func (s *State) beginSuccessor(t *Transaction, kept []progress.Effect, start *pr
 	s.reportRunnable(t)
 }
 
-// encodeLabels returns the annotations of a successor of t, which have no interventions.
-func (t *Transaction) encodeLabels() []byte {
-	return annotations.EncodeLabels(annotations.Decode(t.Annotations).Labels)
-}
-
 // selectEffects returns those of effects that group owns.
 func (s *State) selectEffects(effects []progress.Effect, group int) (selected []progress.Effect) {
 	for i := range effects {
@@ -103,4 +104,10 @@ func (s *State) selectEffects(effects []progress.Effect, group int) (selected []
 		}
 	}
 	return selected
+}
+
+// MayHaveSuccessor reports whether the end of t can open a next stage or a follow-up.
+func (t *Transaction) MayHaveSuccessor() bool {
+	return t.Phase != phaseAborting &&
+		(t.CanMigrate() || t.Ending.HasContinuation || t.FollowUp != nil || progress.FindStageStart(t.Record).GetFollowUp() != nil)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/engine/catalog"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
@@ -90,6 +91,8 @@ type Participant interface {
 	CommitLocal(p *holds.Participation, markSequence uint64, commit *exchange.Message)
 	AbortLocal(p *holds.Participation, markSequence uint64)
 	KeepReservations(p, successor *holds.Participation, effects []progress.Effect)
+	KeepConsumedMessages(p, successor *holds.Participation) (hasKept bool)
+	IsCursorObsolete(cursor *programpb.SelectCase) bool
 	DeferSuccessor(successor core.Reference)
 	AwaitsPredecessor(transaction core.Reference) bool
 	UnprepareLocal(p *holds.Participation, markSequence uint64)

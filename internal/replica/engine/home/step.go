@@ -41,7 +41,9 @@ func (s *State) startTransaction(start *enginepb.Start, step *progress.Step) uin
 	if _, isOpen := s.FindTransactionNumber(start.Id); isOpen || s.Root.Handover != nil && !s.ServesShard(keyspace.GetTransactionShard(start.Id)) {
 		return 0
 	}
-	t := s.openTransaction(start)
+	t := s.createTransaction(s.TakeSequence())
+	t.Deployment, t.StartDigest, t.Annotations = start.Deployment, start.StartDigest, bytes.Clone(start.Annotations)
+	s.openTransaction(t, start)
 	if deployment := s.catalog.GetDeployment(t.Deployment); deployment != nil {
 		// A failure of paused code must not end the transaction. InvalidArgument is the leader's refusal of the start.
 		failure := start.Step.Failure
@@ -56,15 +58,12 @@ func (s *State) startTransaction(start *enginepb.Start, step *progress.Step) uin
 	return t.Number
 }
 
-// openTransaction creates the transaction of start, without a step.
-func (s *State) openTransaction(start *enginepb.Start) *Transaction {
-	t := s.createTransaction(s.TakeSequence())
-	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
-	t.StartDigest, t.Annotations = start.StartDigest, bytes.Clone(start.Annotations)
+// openTransaction completes the new transaction t, which has its deployment, from start. It takes no step.
+func (s *State) openTransaction(t *Transaction, start *enginepb.Start) {
+	t.Id, t.Program, t.Input = start.Id, start.Program, start.Input
 	s.startDeadline(t, start.Duration)
 	s.indexTransaction(t)
 	s.catalog.CountTransaction(&t.Transaction, 1)
-	return t
 }
 
 // ApplySteps applies the steps that are not void.

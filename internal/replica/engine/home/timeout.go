@@ -105,10 +105,17 @@ func (s *State) updateRemoteWaits(t *Transaction) {
 	}
 }
 
-// RepeatRequest handles RETURN_REQUEST.
-func (s *State) RepeatRequest(owner int, message *exchange.Message) {
-	if t, pending := s.expireOrModifyPending(message.Transaction, message.Request.ID); pending != nil {
-		s.sendRemoteRequest(t, pending, owner, message.Request)
+// RepeatRequest handles RETURN_REQUEST. A wait that has not begun keeps its whole timeout.
+func (s *State) RepeatRequest(owner int, returned *exchange.Message) {
+	t, pending := s.expireOrModifyPending(returned.Transaction, returned.Request.ID)
+	if pending == nil {
+		return
+	}
+	message := s.newRemoteRequest(t, pending, returned.Request)
+	message.Timeout = cmp.Or(returned.Timeout, message.Timeout)
+	s.exchange.SendMessage(owner, message)
+	if t.findAwaited(pending.Id) != nil {
+		s.repeatAllChecks(t)
 	}
 }
 

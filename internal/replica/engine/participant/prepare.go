@@ -61,6 +61,9 @@ func (s *State) markPrepared(p *holds.Participation) {
 func (s *State) confirmPrepare(p *holds.Participation) {
 	reply := s.exchange.NewMessage(exchange.KindPrepared, p.Number)
 	reply.Timestamp = p.PrepareTimestamp
+	if s.channel.HasLastingMessages(p) {
+		reply.OperationID = exchange.HasConsumedMessages
+	}
 	s.exchange.SendMessage(p.Home, reply)
 }
 
@@ -148,18 +151,17 @@ func (s *State) HandleOutcome(source int, message *exchange.Message) {
 	if p != nil {
 		work = max(0, len(p.Holds)+len(p.Effects)-core.FreeOutcomeWork) + s.GetByteWork(p.SumEffectBytes())
 	}
-	keepEffects := findKeepEffects(p, message)
 	if s.AwaitsPredecessor(transaction) || !s.TakeWork(work) {
 		c := tasks.NewContinuation(tasks.RemoteOutcome, message.EncodeStored())
 		c.Group = uint32(source)
 		s.tasks.DeferContinuation(c)
-		if hasFollowUp := message.Kind == exchange.KindAbort && message.Sequence != 0; hasFollowUp || len(keepEffects) > 0 {
+		if message.Sequence != 0 {
 			s.DeferSuccessor(successor)
 		}
 		return
 	}
-	if p != nil && len(keepEffects) > 0 {
-		s.KeepReservations(p, s.holds.ModifyOrCreateParticipation(successor), keepEffects)
+	if p != nil && message.Sequence != 0 {
+		s.passHolds(p, successor, message)
 	}
 	if message.Kind == exchange.KindCommit {
 		s.handleCommit(transaction, message)

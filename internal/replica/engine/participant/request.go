@@ -41,9 +41,9 @@ func (s *State) HandleRelease(p *holds.Participation, operationID uint32) {
 // HandleRemoteRequest handles a REQUEST from the group home.
 func (s *State) HandleRemoteRequest(home int, message *exchange.Message) {
 	transaction := core.NewReference(home, message.Transaction)
-	if message.Request.Kind == progress.OperationReserve && s.AwaitsPredecessor(transaction) {
+	if s.AwaitsPredecessor(transaction) {
 		returned := s.exchange.NewMessage(exchange.KindReturnRequest, message.Transaction)
-		returned.Request = message.Request
+		returned.Request, returned.Timeout = message.Request, message.Timeout
 		s.exchange.SendMessage(home, returned)
 		return
 	}

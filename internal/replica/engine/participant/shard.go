@@ -102,7 +102,7 @@ func (s *State) TransferParticipation(transaction core.Reference, getSuccessor f
 // AdoptHolds adds holds from another group to p. Their times and sequences are this group's.
 func (s *State) AdoptHolds(p *holds.Participation, rows []*exportpb.Hold) {
 	for _, row := range rows {
-		if own := p.FindHold(row.Operation); own != nil && !s.mergeWaits(p, own, row) {
+		if own := p.FindHold(row.Operation); own != nil && own.ID != progress.ConsumedMessageID && !s.mergeWaits(p, own, row) {
 			continue
 		}
 		h := insertImportedHold(p, row)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
@@ -16,8 +17,8 @@ import (
 // A KEEP effect passes a reservation to the successor of a transaction: its next stage, or the follow-up of its abort. The
 // owner moves the amount in the command that ends the predecessor, so no other transaction can reserve it in between.
 // If that command is deferred, the successor lacks those reservations meanwhile. A tasks.Successor then follows it, and
-// while that is queued, the PREPARE and the ABORT of the successor become later control tasks. Its requests for reservations
-// return to its home, which repeats them, because the predecessor has not released the amounts that it does not pass on.
+// while that is queued, the PREPARE and the ABORT of the successor become later control tasks. Its requests return to its
+// home, which repeats them, because the predecessor still has its other reservations, its locks and its messages.
 
 // DeferSuccessor is called when the outcome that starts successor has become a task.
 func (s *State) DeferSuccessor(successor core.Reference) {
@@ -54,10 +55,30 @@ func findKeepEffects(p *holds.Participation, outcome *exchange.Message) []progre
 	if outcome.Kind == exchange.KindAbort {
 		return outcome.Effects
 	}
-	if outcome.Sequence != 0 && slices.ContainsFunc(p.Effects, func(e progress.Effect) bool { return e.Kind == progress.EffectKeep }) {
+	if slices.ContainsFunc(p.Effects, func(e progress.Effect) bool { return e.Kind == progress.EffectKeep }) {
 		return p.Effects
 	}
 	return nil
+}
+
+// passHolds precedes the end of p by outcome, which has started successor.
+func (s *State) passHolds(p *holds.Participation, successor core.Reference, outcome *exchange.Message) {
+	if effects := findKeepEffects(p, outcome); len(effects) > 0 {
+		s.KeepReservations(p, s.holds.ModifyOrCreateParticipation(successor), effects)
+	}
+	if outcome.Kind == exchange.KindCommit && s.channel.HasLastingMessages(p) {
+		s.KeepConsumedMessages(p, s.holds.ModifyOrCreateParticipation(successor))
+	}
+}
+
+// KeepConsumedMessages is [channel.State.KeepConsumedMessages].
+func (s *State) KeepConsumedMessages(p, successor *holds.Participation) (hasKept bool) {
+	return s.channel.KeepConsumedMessages(p, successor)
+}
+
+// IsCursorObsolete is [channel.State.IsCursorObsolete].
+func (s *State) IsCursorObsolete(cursor *programpb.SelectCase) bool {
+	return s.channel.IsCursorObsolete(cursor)
 }
 
 // KeepReservations grants successor the amounts of the KEEP effects among effects. The caller must end p in the same command,

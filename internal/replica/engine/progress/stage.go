@@ -37,8 +37,12 @@ func FindContinuation(completion []byte) (continuation *programpb.Effect, kept [
 	return continuation, kept
 }
 
-// keptOperationID is the ID of no operation.
-const keptOperationID = AttemptStride - 3
+// These are the IDs of no operation.
+const (
+	keptOperationID = AttemptStride - 3
+	// ConsumedMessageID is that of all holds for messages that an earlier stage has consumed.
+	ConsumedMessageID = AttemptStride - 4
+)
 
 // GetHoldID returns the request ID of the reservation that the KEEP effect e creates.
 func (e *Effect) GetHoldID() uint32 {

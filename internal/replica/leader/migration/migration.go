@@ -3,7 +3,8 @@
 // Invariant: a migration is proposed only for a record that the target has replayed, and that has not changed since.
 //
 // Each group works through chunks of at most 1,024 transactions, one at a time, and waits while starts wait for over 25 ms.
-// A transaction that advances during its replay is replayed again, up to eight times. Once three replays of a chunk have
+// A transaction that advances during its replay is replayed again, up to eight times. A stage that is committing is awaited for
+// up to 5 s, and further scans find the follow-ups that have begun meanwhile. Once three replays of a chunk have
 // exhausted their workers, those that still wait after 10 s are reported as not replayed. A change of leader can drop one
 // chunk from the count of migrated transactions; the list of deployments is exact.
 package migration
@@ -37,6 +38,11 @@ const (
 	// Once maxFailedReplays of a chunk have exhausted their workers, the others wait for one only for replayTimeout.
 	maxFailedReplays = 3
 	replayTimeout    = 10 * time.Second
+	// An ending transaction is examined at endingPollInterval, up to maxEndingPollCount times.
+	endingPollInterval = 20 * time.Millisecond
+	maxEndingPollCount = 250
+	// maxScanCount lets a migration reach the follow-up of a follow-up.
+	maxScanCount = 3
 )
 
 // Request asks for the next chunk of a migration.
@@ -66,12 +72,27 @@ type Chunk struct {
 	target                      *enginepb.Deployment
 	isDryRun, hasUnchangedTypes bool
 	// cursor is nil for the first chunk.
-	cursor *engine.ScanCursor
-	result Result
+	cursor *cursor
+	// isScanComplete is set once cursor has reached the end of its scan.
+	isScanComplete bool
+	result         Result
 	// unfinishedCount counts the transactions without a result, plus one during the scan.
 	unfinishedCount   int
 	failedReplayCount int
 	done              func(*Result, *request.Error)
+}
+
+// cursor is the position of a migration. A follow-up opens on its parent's deployment, so each scan after the first visits
+// those that are newer than PreviousLastNumber.
+type cursor struct {
+	Scan                          engine.ScanCursor
+	PreviousLastNumber, ScanIndex uint64
+}
+
+// job is the migration of one transaction, through all its stages.
+type job struct {
+	id                            string
+	attemptCount, endingPollCount int
 }
 
 // Config holds the dependencies of a Migrator.
@@ -81,13 +102,16 @@ type Config struct {
 	Tasks *taskqueue.Queue
 	// ProposeMigration calls HandleApplied unless the term ends first.
 	ProposeMigration func(migration *enginepb.Migration, handleApplied func())
+	// After is that of the state stage.
+	After func(delay time.Duration, callback func())
 }
 
 // Migrator moves open transactions to another deployment.
 type Migrator struct {
 	Config
-	reader stateview.Reader
-	chunks []*Chunk
+	reader   stateview.Reader
+	chunks   []*Chunk
+	isClosed bool
 }
 
 // New returns a Migrator without requests.
@@ -106,7 +130,7 @@ func (m *Migrator) AddChunk(
 		target: target, isDryRun: migration.IsDryRun, hasUnchangedTypes: migration.HasUnchangedTypes, unfinishedCount: 1, done: done,
 	}
 	if migration.Cursor != "" {
-		c.cursor = &engine.ScanCursor{}
+		c.cursor = &cursor{}
 		encoded, hexErr := hex.DecodeString(migration.Cursor)
 		_, decodeErr := binary.Decode(encoded, binary.BigEndian, c.cursor)
 		if hexErr != nil || decodeErr != nil || len(encoded) != binary.Size(c.cursor) {
@@ -130,64 +154,69 @@ func (m *Migrator) RunChunk(c *Chunk, refusal *request.Error) {
 		m.answerChunk(c, nil, refusal)
 		return
 	}
-	cursor := cmp.Or(c.cursor, new(m.State.BeginScan()))
+	c.cursor = cmp.Or(c.cursor, &cursor{Scan: m.State.BeginScan()})
+	m.scanTransactions(c)
+}
+
+// scanTransactions ends with the finishTransaction for the scan itself.
+func (m *Migrator) scanTransactions(c *Chunk) {
 	hasSources := slices.ContainsFunc(m.State.GetDeployments(), func(source *enginepb.Deployment) bool {
 		return source != c.target && source.OpenTransactionCount > 0 || source.HeldTransactionCount > 0
 	})
-	if hasSources {
-		isComplete := m.scanTransactions(c, cursor)
-		if !isComplete {
-			encoded, _ := binary.Append(nil, binary.BigEndian, cursor) // A struct of integers always encodes.
-			c.result.Cursor = hex.EncodeToString(encoded)
+	var transactionCount, byteCount int
+	visit := func(t stateview.MigrationCandidate) bool {
+		transactionCount++
+		byteCount += len(t.Input) + len(t.Record)
+		if (t.Deployment != c.target.Number || t.Status == stateview.Held) && (c.cursor.ScanIndex == 0 || t.IsFollowUp) {
+			c.unfinishedCount++
+			m.advanceJob(c, &job{id: strings.Clone(t.ID)})
 		}
+		return transactionCount < maxChunkTransactions && byteCount < maxChunkBytes
 	}
+	c.isScanComplete = !hasSources || m.reader.ScanCandidates(&c.cursor.Scan, c.cursor.PreviousLastNumber, maxChunkTimers, visit)
 	m.finishTransaction(c)
 }
 
-func (m *Migrator) scanTransactions(c *Chunk, cursor *engine.ScanCursor) (isComplete bool) {
-	var transactionCount, byteCount int
-	return m.reader.ContinueScan(cursor, maxChunkTimers, func(t stateview.Transaction) bool {
-		switch {
-		case t.Deployment == c.target.Number && t.Status != stateview.Held || !t.CanMigrate():
-		case !slices.Contains(c.target.Manifest.Programs, t.Program):
-			c.result.OtherProgramCount++
-		default:
-			c.unfinishedCount++
-			m.replayTransaction(c, t.Number, 0)
-		}
-		transactionCount++
-		byteCount += len(t.Input) + len(t.Record)
-		return transactionCount < maxChunkTransactions && byteCount < maxChunkBytes
-	})
-}
-
-// replayTransaction makes the next attempt, unless the previous one has succeeded or none is left.
-func (m *Migrator) replayTransaction(c *Chunk, number uint64, attemptCount int) {
-	switch t, isOpen := m.reader.FindTransaction(number); {
-	case isOpen && t.Deployment == c.target.Number && (attemptCount > 0 || t.Status != stateview.Held):
+// advanceJob makes the next attempt, unless the previous one has succeeded or none is left.
+func (m *Migrator) advanceJob(c *Chunk, j *job) {
+	switch t, isOpen := m.reader.FindCandidate(j.id); {
+	case isOpen && t.Deployment == c.target.Number && (j.attemptCount > 0 || t.Status != stateview.Held):
 		c.result.MigratedCount++
 		m.finishTransaction(c)
-	case !isOpen || !t.CanMigrate():
+	case !isOpen || t.IsFinal:
 		m.finishTransaction(c)
-	case attemptCount == maxMigrationAttempts:
-		m.reportFailure(c, t, fmt.Sprintf(
+	case t.IsEnding && j.endingPollCount < maxEndingPollCount:
+		j.endingPollCount++
+		m.After(endingPollInterval, func() {
+			if !m.isClosed {
+				m.advanceJob(c, j)
+			}
+		})
+	case !slices.Contains(c.target.Manifest.Programs, t.Program):
+		c.result.OtherProgramCount++
+		m.finishTransaction(c)
+	case t.IsEnding:
+		m.reportFailure(c, t.Transaction, "it waits for an outcome that may begin a next stage or a follow-up; migrate again, or pause its deployment first")
+	case j.attemptCount == maxMigrationAttempts:
+		m.reportFailure(c, t.Transaction, fmt.Sprintf(
 			"the transaction advanced during each of %d replays; migrate again, or pause its deployment first",
-			attemptCount))
+			j.attemptCount))
 	default:
-		m.checkTransaction(c, t, attemptCount+1)
+		j.attemptCount++
+		m.checkTransaction(c, j, t.Transaction)
 	}
 }
 
 // checkTransaction replays t on the target, and then compares the values that the two deployments read. Whenever t
 // has changed in the meantime, it begins the next attempt instead.
-func (m *Migrator) checkTransaction(c *Chunk, t stateview.Transaction, attemptCount int) {
+func (m *Migrator) checkTransaction(c *Chunk, j *job, t stateview.Transaction) {
 	number, source, recordHash := t.Number, t.Deployment, t.HashRecord()
 	continueIfUnchanged := func(next func(stateview.Transaction)) {
-		t, isOpen := m.reader.FindTransaction(number)
-		if isOpen && t.CanMigrate() && t.Deployment == source && t.HashRecord() == recordHash {
-			next(t)
+		t, isOpen := m.reader.FindCandidate(j.id)
+		if isOpen && t.Number == number && !t.IsEnding && t.Deployment == source && t.HashRecord() == recordHash {
+			next(t.Transaction)
 		} else {
-			m.replayTransaction(c, number, attemptCount)
+			m.advanceJob(c, j)
 		}
 	}
 	task := t.NewReplayTask()
@@ -211,7 +240,7 @@ func (m *Migrator) checkTransaction(c *Chunk, t stateview.Transaction, attemptCo
 			}
 			sourceDeployment, targetDeployment := m.adaptDeployment(m.State.GetDeployment(source)), m.adaptDeployment(c.target)
 			finish := func(reason string) {
-				continueIfUnchanged(func(t stateview.Transaction) { m.completeAttempt(c, t, migration, reason, attemptCount) })
+				continueIfUnchanged(func(t stateview.Transaction) { m.completeAttempt(c, j, t, migration, reason) })
 			}
 			status := readingcheck.Status{
 				IsHeld: t.Status == stateview.Held, IsRunnable: migration.NeedsStep, HasUnchangedTypes: c.hasUnchangedTypes,
@@ -231,9 +260,7 @@ func (m *Migrator) adaptDeployment(deployment *enginepb.Deployment) readingcheck
 }
 
 // completeAttempt proposes migration unless there is a reason to refuse it.
-func (m *Migrator) completeAttempt(
-	c *Chunk, t stateview.Transaction, migration *enginepb.Migration, reason string, attemptCount int,
-) {
+func (m *Migrator) completeAttempt(c *Chunk, j *job, t stateview.Transaction, migration *enginepb.Migration, reason string) {
 	switch {
 	case reason != "":
 		m.reportFailure(c, t, reason)
@@ -241,7 +268,7 @@ func (m *Migrator) completeAttempt(
 		c.result.MigratedCount++
 		m.finishTransaction(c)
 	default:
-		m.ProposeMigration(migration, func() { m.replayTransaction(c, migration.Transaction, attemptCount) })
+		m.ProposeMigration(migration, func() { m.advanceJob(c, j) })
 	}
 }
 
@@ -255,13 +282,23 @@ func (m *Migrator) reportFailure(c *Chunk, t stateview.Transaction, reason strin
 
 func (m *Migrator) finishTransaction(c *Chunk) {
 	c.unfinishedCount--
-	if c.unfinishedCount == 0 {
+	switch {
+	case c.unfinishedCount > 0:
+	case !c.isScanComplete:
+		encoded, _ := binary.Append(nil, binary.BigEndian, c.cursor) // A struct of integers always encodes.
+		c.result.Cursor = hex.EncodeToString(encoded)
 		m.answerChunk(c, &c.result, nil)
+	case c.isDryRun || c.cursor.ScanIndex+1 >= maxScanCount:
+		m.answerChunk(c, &c.result, nil)
+	default:
+		c.cursor, c.unfinishedCount = &cursor{m.State.BeginScan(), c.cursor.Scan.LastNumber, c.cursor.ScanIndex + 1}, 1
+		m.scanTransactions(c)
 	}
 }
 
 // FailRequests answers the unfinished requests at the end of the term.
 func (m *Migrator) FailRequests() {
+	m.isClosed = true
 	for _, chunk := range m.chunks {
 		chunk.done(nil, request.NewError(request.OutcomeUnknown,
 			"group %d lost its leader during the migration; repeat the call with the same cursor", m.Group))

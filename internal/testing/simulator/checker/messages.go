@@ -162,10 +162,11 @@ func (c *Checker) consumeMessages(t *transaction, receipts []script.Receipt) {
 		}
 		// A message with a TTL can have been accepted twice.
 		m.remainingCount--
-		if m.remainingCount < 0 || (!m.hasTTL && slices.Contains(received[:i], m)) {
+		if m.remainingCount < 0 || (!m.hasTTL && (slices.Contains(received[:i], m) || t.previousStage.hasConsumed(m))) {
 			Fail(CheckMessage, "transaction %q commits with message %q, which it has received twice or whose consumers are used up", t.id, m.content.Id)
 		}
 	}
+	t.consumedMessages = received
 	c.checkTopicOrder(t, receipts, received)
 }
 

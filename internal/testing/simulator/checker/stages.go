@@ -70,6 +70,11 @@ func (t *transaction) hasCalledStartOnAbort() bool {
 	}))
 }
 
+// hasConsumed reports whether t, which may be nil, or an earlier stage has committed with m.
+func (t *transaction) hasConsumed(m *message) bool {
+	return t != nil && (slices.Contains(t.consumedMessages, m) || t.previousStage.hasConsumed(m))
+}
+
 // checkStageStart checks the marker with which the record of a later stage begins.
 func (t *transaction) checkStageStart(marker *programpb.StageStart) {
 	if len(t.choices) > 0 || marker.CommittedStageCount != t.committedStageCount || !bytes.Equal(marker.Result, t.previousStage.outcome.Result) {

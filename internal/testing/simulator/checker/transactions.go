@@ -65,6 +65,8 @@ type transaction struct {
 	// outcomeEntry is a value of Checker.entryCount.
 	outcomeEntry int
 
+	// consumedMessages is set at the commit.
+	consumedMessages []*message
 	// fetchOperations holds the IDs of the committed fetches.
 	fetchOperations []uint32
 

@@ -4,6 +4,7 @@ package main
 import (
 	"bytes"
 	"os"
+	"slices"
 
 	"github.com/gendry-freight/reprise"
 )
@@ -11,6 +12,7 @@ import (
 var (
 	accounts = reprise.NewCounter("accounts")
 	bank     = reprise.NewEndpoint[string, struct{}]("bank")
+	proofs   = reprise.NewChannel[struct{}]("proofs")
 
 	isSecondRelease bool
 )
@@ -20,5 +22,9 @@ func deposit(tx *reprise.Tx, amount int64) (int, error) { return 0, accounts.Add
 func main() {
 	content, _ := os.ReadFile("/proc/self/exe")
 	isSecondRelease = bytes.HasSuffix(content, []byte("second"))
-	reprise.Serve(reprise.NewProgram("deposit", deposit), reprise.NewProgram("pay", pay))
+	if _, release, isChild := bytes.Cut(content[len(content)-len("child-1"):], []byte("child-")); isChild {
+		serveChild(string(release))
+		return
+	}
+	reprise.Serve(slices.Concat(stagePrograms, followUpPrograms, []reprise.Program{reprise.NewProgram("deposit", deposit), reprise.NewProgram("pay", pay)})...)
 }
