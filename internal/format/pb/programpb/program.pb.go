@@ -627,6 +627,8 @@ type Choice struct {
 	IsFromOperator bool `protobuf:"varint,41,opt,name=is_from_operator,json=isFromOperator,proto3" json:"is_from_operator,omitempty"`
 	// FETCH: null for a number makes the reply undecodable. Earlier SDKs ignore it.
 	RefusesNullNumbers bool `protobuf:"varint,42,opt,name=refuses_null_numbers,json=refusesNullNumbers,proto3" json:"refuses_null_numbers,omitempty"`
+	// FETCH: the checks of the body cover every member that the reply type uses, and no other. Earlier SDKs ignore it.
+	ChecksUsedMembers bool `protobuf:"varint,47,opt,name=checks_used_members,json=checksUsedMembers,proto3" json:"checks_used_members,omitempty"`
 	// The cause of a failed fetch, of an undecodable reply, or of a lock timeout that ended a deadlock.
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	// If set, this is the only field, and the element is a marker instead of an answer: every later execution skips
@@ -775,6 +777,13 @@ func (x *Choice) GetIsFromOperator() bool {
 func (x *Choice) GetRefusesNullNumbers() bool {
 	if x != nil {
 		return x.RefusesNullNumbers
+	}
+	return false
+}
+
+func (x *Choice) GetChecksUsedMembers() bool {
+	if x != nil {
+		return x.ChecksUsedMembers
 	}
 	return false
 }
@@ -2378,7 +2387,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x05 \x01(\x03R\rafterSequence\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x83\a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xb3\a\n" +
 	"\x06Choice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2399,7 +2408,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\vsigned_body\x18( \x01(\fR\n" +
 	"signedBody\x12(\n" +
 	"\x10is_from_operator\x18) \x01(\bR\x0eisFromOperator\x120\n" +
-	"\x14refuses_null_numbers\x18* \x01(\bR\x12refusesNullNumbers\x12\x16\n" +
+	"\x14refuses_null_numbers\x18* \x01(\bR\x12refusesNullNumbers\x12.\n" +
+	"\x13checks_used_members\x18/ \x01(\bR\x11checksUsedMembers\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12\x1f\n" +
 	"\vstrict_body\x18\r \x01(\bR\n" +
 	"strictBody\x12;\n" +

@@ -331,6 +331,18 @@ func (m *Choice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.ChecksUsedMembers {
+		i--
+		if m.ChecksUsedMembers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.KeyReplacementCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyReplacementCount))
 		i--
@@ -2099,6 +2111,9 @@ func (m *Choice) SizeVT() (n int) {
 	}
 	if m.KeyReplacementCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyReplacementCount))
+	}
+	if m.ChecksUsedMembers {
+		n += 3
 	}
 	if m.StageStart != nil {
 		l = m.StageStart.SizeVT()
@@ -3926,6 +3941,26 @@ func (m *Choice) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksUsedMembers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksUsedMembers = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StageStart", wireType)
@@ -9029,6 +9064,26 @@ func (m *Choice) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksUsedMembers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksUsedMembers = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StageStart", wireType)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -121,6 +122,7 @@ func (s *State) recordFetchChoice(t *Transaction, pending *enginepb.PendingOpera
 func SetBodyRules(choice *programpb.Choice, protocolVersion uint32) {
 	choice.StrictBody = choice.Status == fetchSucceeded && protocolVersion > 1
 	choice.RefusesNullNumbers = choice.StrictBody && bytes.Contains(choice.Value, []byte("null"))
+	choice.ChecksUsedMembers = choice.RefusesNullNumbers || choice.StrictBody && choice.Number == httpstatus.Accepted
 }
 
 func (s *State) applyFetchMismatch(decision *enginepb.Decision) {
