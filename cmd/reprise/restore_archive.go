@@ -53,7 +53,8 @@ func newRestoreOrphansCommand() *cobra.Command {
 		Long: `List the requests that the source may have sent to an endpoint, and whose replies the cut of a sealed plan lacks.
 
 The output is a file for 'reprise restore release --processed'. A line has no "reply" if the source has recorded none.
-Ask the service about each such key: add its reply, or delete the line if it has not processed the request.`,
+Ask the service about each such key: add its reply, or delete the line if it has not processed the request.
+Keep the lines with "dismiss": each names a transaction that the source has aborted, so that the release holds its requests.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			source, err := restore.OpenPlan(command.Context(), arguments[0])
@@ -67,13 +68,16 @@ Ask the service about each such key: add its reply, or delete the line if it has
 			if err != nil {
 				return err
 			}
-			var unansweredCount int
+			var unansweredCount, abortCount int
 			for _, orphan := range orphans {
-				if orphan.Reply == nil {
+				if orphan.Dismiss {
+					abortCount++
+				} else if orphan.Reply == nil {
 					unansweredCount++
 				}
 			}
-			fmt.Fprintf(command.ErrOrStderr(), "Found %d requests, of which %d have no reply.\n", len(orphans), unansweredCount)
+			fmt.Fprintf(command.ErrOrStderr(), "Found %d requests, of which %d have no reply, and %d aborted transactions.\n",
+				len(orphans)-abortCount, unansweredCount, abortCount)
 			return printJSONLines(command, orphans)
 		},
 	}

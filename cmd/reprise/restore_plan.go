@@ -155,6 +155,9 @@ func printRestoreSteps(output io.Writer, summary restore.Summary) {
 	} else {
 		fmt.Fprintf(output, "\nThe restore is lossy: %s.\n", summary.LossCause)
 	}
+	if summary.PredecessorID != "" {
+		fmt.Fprintf(output, "The source has no such cut, so this is the state of cluster %s.\n", summary.PredecessorID)
+	}
 	fmt.Fprintf(output, "Clients must repeat their writes from %s.\n", formatCutTime(summary.CutTime))
 	if len(summary.HeldEndpoints) > 0 {
 		fmt.Fprintf(output, "Requests with effects are held. Get the requests that each service has processed from %s to %s, and run:\n",

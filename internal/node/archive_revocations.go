@@ -20,7 +20,9 @@ import (
 const (
 	revocationRetryDelay     = time.Second
 	revocationArchiveTimeout = 5 * time.Second
-	revocationPollInterval   = 10 * time.Millisecond
+	// revocationCheckInterval is how often a node looks for the stored list, which the store may have lost.
+	revocationCheckInterval = time.Minute
+	revocationPollInterval  = 10 * time.Millisecond
 )
 
 // revocationArchiver merges the registry's revocations with those in the archive, so that a restored cluster can accept the
@@ -51,10 +53,13 @@ func (a *revocationArchiver) isArchiveCurrent() bool {
 
 // runUpdates does not wait for an update when ctx ends, because a call to a shared directory can block indefinitely.
 func (a *revocationArchiver) runUpdates(ctx context.Context) {
-	for hasFailed := false; ctx.Err() == nil; {
+	checks := time.NewTicker(revocationCheckInterval)
+	defer checks.Stop()
+	for hasFailed, isCheckDue := false, false; ctx.Err() == nil; {
 		registryChanged, configuration := a.registryStore.GetChangeSignal(), a.configuration.Load()
 		var retryTimer <-chan time.Time
-		if !a.isArchiveCurrent() {
+		if !a.isArchiveCurrent() || isCheckDue && configuration.archive.URL != "" && a.credentials != nil {
+			isCheckDue = false
 			result := make(chan error, 1)
 			go func() { result <- a.updateArchive(ctx, configuration.archive.URL) }()
 			select {
@@ -71,6 +76,8 @@ func (a *revocationArchiver) runUpdates(ctx context.Context) {
 		case <-registryChanged:
 		case <-configuration.replaced:
 		case <-retryTimer:
+		case <-checks.C:
+			isCheckDue = true
 		}
 	}
 }

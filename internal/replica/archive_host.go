@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/storeurl"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/archive"
 	"github.com/gendry-freight/reprise/internal/replica/executables"
@@ -91,7 +92,7 @@ func (h *archiveHost) followConfiguration() {
 		})
 		if known := h.record.latest; known.successor != "" {
 			h.archiver.Stop()
-		} else if known.url == url {
+		} else if storeurl.HasSameStore(known.url, url) {
 			h.archiver.ObserveArchivedIndex(known.archivedIndex)
 		}
 	}
@@ -180,9 +181,9 @@ func (h *archiveHost) getLatestPoint() *archive.Point {
 }
 
 // keepUntilDetached returns the configuration that a leader may log instead of agreed. A restore must not take an archive for
-// complete that the group has stopped using.
+// complete that the group has stopped using. With another witness the log continues, and each segment has its URL.
 func (h *archiveHost) keepUntilDetached(agreed *enginepb.Configuration) *enginepb.Configuration {
-	if h.archiver == nil || agreed.ArchiveUrl == h.url || h.archiver.RequestDetachment() {
+	if h.archiver == nil || storeurl.HasSameStore(agreed.ArchiveUrl, h.url) || h.archiver.RequestDetachment() {
 		return agreed
 	}
 	kept := proto.CloneOf(agreed)
@@ -223,7 +224,7 @@ func (h *archiveHost) IsLeading() bool { return h.leadership.leader != nil }
 // ListExecutables implements archive.Host. A deployment that was only staged may be stored nowhere.
 func (h *archiveHost) ListExecutables() (required []archive.Executable) {
 	for _, deployment := range h.machine.getDeployments() {
-		if digest := executables.Digest(deployment.Digest); deployment.Activation != 0 {
+		if digest := executables.Digest(deployment.Digest); deployment.Activation != 0 || deployment.OpenTransactionCount > 0 {
 			path, isStored := h.executables.FindExecutable(digest)
 			if !isStored {
 				path = ""
@@ -247,6 +248,9 @@ func (h *archiveHost) GetSnapshot() archive.LocalSnapshot {
 
 // RequestSnapshot implements archive.Host.
 func (h *archiveHost) RequestSnapshot() { h.consensus.RequestSnapshot() }
+
+// VerifySnapshot implements archive.Host.
+func (h *archiveHost) VerifySnapshot() { h.consensus.VerifyLatestSnapshot() }
 
 // ExportHistory implements archive.Host.
 func (h *archiveHost) ExportHistory(firstSequence, lastSequence uint64, done func([]byte, uint64, error)) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -38,12 +39,13 @@ func addAnsweredKeys(options *engine.RestoreOptions, encoded []byte) error {
 	if err := block.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
 	}
-	for index, encodedAudit := range block.Audits[:min(len(block.Audits), len(block.Outcomes))] {
+	outcomes := historyhash.ListOutcomes(&block)
+	for index, encodedAudit := range block.Audits[:min(len(block.Audits), len(outcomes))] {
 		var audit historypb.Audit
 		if err := audit.UnmarshalVTUnsafe(encodedAudit); err != nil {
 			return err
 		}
-		options.AnsweredKeys = append(options.AnsweredKeys, engine.ListAnsweredKeys(options.OriginClusterID, keyspace.TrimStage(block.Outcomes[index].Id), audit.Record)...)
+		options.AnsweredKeys = append(options.AnsweredKeys, engine.ListAnsweredKeys(options.OriginClusterID, keyspace.TrimStage(outcomes[index].Id), audit.Record)...)
 	}
 	return nil
 }

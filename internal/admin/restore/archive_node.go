@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"sync"
 
@@ -105,11 +106,11 @@ func readArchivedHistory(source archive.Group, point *archive.Point, visit func(
 
 func copyExecutables(source archive.Timeline, state *engine.State, directory string) error {
 	for _, deployment := range state.GetDeployments() {
-		if digest := executables.Digest(deployment.Digest); deployment.Activation != 0 {
-			err := writeFile(directory, executables.GetRelativePath(digest), func(output io.Writer) error { return source.CopyExecutable(digest, output) })
-			if err != nil {
-				return err
-			}
+		digest := executables.Digest(deployment.Digest)
+		err := writeFile(directory, executables.GetRelativePath(digest), func(output io.Writer) error { return source.CopyExecutable(digest, output) })
+		// The archive has a staged deployment only if another group has activated it, as before a move.
+		if isStaged := deployment.Activation == 0 && deployment.OpenTransactionCount == 0; err != nil && !(isStaged && errors.Is(err, fs.ErrNotExist)) {
+			return err
 		}
 	}
 	return nil

@@ -223,6 +223,9 @@ func (s *ArchiveSource) GetSummary() Summary {
 	cut := s.plan.Cut
 	earliestTime, _ := cut.GetTimes()
 	summary := Summary{CutTime: time.UnixMicro(earliestTime), LossCause: cut.LossCause, HasOrphanList: cut.HasAllRequests}
+	if sourceID := s.plan.Target.SourceID; sourceID != "" && sourceID != cut.SourceID {
+		summary.PredecessorID = cut.SourceID
+	}
 	if cut.LossCause != "" {
 		stopTime := time.UnixMicro(max(s.plan.Target.StopTime, cut.LastUploadTime+archive.LeaseDuration.Microseconds()))
 		summary.StopTime = stopTime

@@ -20,8 +20,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
-// ListOrphans returns the requests that the source may have sent to endpoint, and whose replies the cut lacks. It replays one
-// group at a time in a subdirectory of temporaryDirectory.
+// ListOrphans returns the requests that the source may have sent to endpoint, and whose replies the cut lacks, and then
+// the transactions that it has aborted after the cut. It replays one group at a time in a subdirectory of temporaryDirectory.
 func (s *ArchiveSource) ListOrphans(ctx context.Context, endpoint, temporaryDirectory string) ([]reconcile.ProcessedRequest, error) {
 	switch {
 	case s.plan.IsRehearsal || !s.plan.Cut.HasAllRequests:
@@ -39,7 +39,7 @@ func (s *ArchiveSource) ListOrphans(ctx context.Context, endpoint, temporaryDire
 			return nil, fmt.Errorf("%w; get the list from the service", err)
 		}
 	}
-	return list.Requests, nil
+	return append(list.Requests, list.Aborts...), nil
 }
 
 func (s *ArchiveSource) addOrphans(ctx context.Context, group int, workingDirectory string, list *OrphanList) error {
@@ -68,6 +68,9 @@ func (s *ArchiveSource) addOrphans(ctx context.Context, group int, workingDirect
 type OrphanList struct {
 	// Requests has no Reply for a request whose fate only the service knows.
 	Requests []reconcile.ProcessedRequest
+	// Aborts has a dismissed line for each transaction that the source has aborted. A client may have replaced it, so the release
+	// holds its requests. No request has the key of such a line.
+	Aborts   []reconcile.ProcessedRequest
 	endpoint string
 	state    *engine.State
 	// The maps have indexes of Requests. indexByFetch covers only the present group.
@@ -99,6 +102,13 @@ func (l *OrphanList) AddEntry(entry *enginepb.Entry, result *engine.Result, areC
 	for _, claimed := range result.Claimed {
 		if areClaimsReleased {
 			l.addRequest(claimed.Transaction, claimed.Operation)
+		}
+	}
+	for _, outcome := range result.Block.Outcomes {
+		if outcome.ErrorCode != "" {
+			l.Aborts = append(l.Aborts, reconcile.ProcessedRequest{
+				Key: signing.NewIdempotencyKey("", outcome.Id, 0, 0), Reply: json.RawMessage("null"), Dismiss: true, Transaction: strings.Clone(outcome.Id),
+			})
 		}
 	}
 	for _, reply := range entry.FetchReplies {

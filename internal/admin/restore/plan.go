@@ -36,6 +36,8 @@ type Summary struct {
 	CutTime time.Time
 	// StopTime follows every abort in the source. It is set if the restore is lossy.
 	StopTime time.Time
+	// PredecessorID is set if the source has archived no cut, so the restore reads the cluster with this ID.
+	PredecessorID string
 	// LossCause is empty if the restore is exact.
 	LossCause string
 	// HeldEndpoints are the endpoints with effects, unless the restore is exact.

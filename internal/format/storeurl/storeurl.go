@@ -53,6 +53,16 @@ func Parse(text string) (parsed Archive, err error) {
 	return parsed, nil
 }
 
+// HasSameStore reports whether two URLs are equal, or valid and different only in their witnesses and their spelling.
+func HasSameStore(first, second string) bool {
+	if first == second {
+		return true
+	}
+	parsedFirst, firstErr := Parse(first)
+	parsedSecond, secondErr := Parse(second)
+	return firstErr == nil && secondErr == nil && parsedFirst.Store == parsedSecond.Store
+}
+
 func (l Location) contains(other Location) bool {
 	isRoot := l.Path == "" || l.Path == "/"
 	return l.Bucket == other.Bucket && l.Host == other.Host && (isRoot || strings.HasPrefix(other.Path+"/", l.Path+"/"))

@@ -39,6 +39,8 @@ type Host interface {
 	// GetSnapshot returns the latest snapshot. Its Point is nil if there is none.
 	GetSnapshot() LocalSnapshot
 	RequestSnapshot()
+	// VerifySnapshot is called if a file of the latest snapshot seems damaged.
+	VerifySnapshot()
 	// ExportHistory is history.Store.ExportBlocks.
 	ExportHistory(firstSequence, lastSequence uint64, done func(data []byte, nextSequence uint64, err error))
 	// GetRetentions returns for how long the archive keeps the log, and the cluster keeps results.

@@ -155,6 +155,8 @@ func (s *Selection) findLossCause(scans []*timelineScan, target Target) error {
 				s.LossCause = group.damage.Error()
 			case !hasReceipts:
 				s.LossCause = fmt.Sprintf("the receipt %s is missing, so later segments may be lost unnoticed", group.getSegmentReceiptName(group.tail.Sequence))
+			case scan.ClusterID == s.SourceID && latestCut.getPoint(number) != nil && group.tail.Url != s.URL:
+				s.LossCause = fmt.Sprintf("the groups of the source have written to both %s and %s", group.tail.Url, s.URL)
 			case isAbandoned:
 				s.LossCause = fmt.Sprintf("cluster %q has continued without this archive", scan.ClusterID)
 			case claimIndex > restoredIndex && (scan.ClusterID != s.SourceID || number >= len(s.Groups)):

@@ -113,6 +113,9 @@ func (u *snapshotUploader) finishUpload(index uint64, err error) {
 		u.retryDelay = min(max(2*u.retryDelay, minRetryDelay), maxRetryDelay)
 		u.Logger.Warn("cannot upload a snapshot to the archive; retrying", "index", index, "error", err)
 	}
+	if errors.Is(err, errLocalFile) {
+		u.Host.VerifySnapshot()
+	}
 	// An attempt that has stored a file is continued soon, but counts towards the alarm.
 	u.retryTime = u.Loop.Now() + minRetryDelay
 	if !u.files.hasProgress {

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -125,7 +126,7 @@ func (s *State) resumeAllGroups() {
 	}
 	s.setResumptionTime(s.shared.Root.Time + core.ResumptionDelay.Microseconds())
 	message := s.exchange.NewMessage(exchange.KindResume, 0)
-	message.Timestamp, message.OperationID = restoration.ResumptionTime, uint32(len(restoration.Predecessors))
+	message.Timestamp, message.Sequence = restoration.ResumptionTime, xxh3.HashString(restoration.BackupId)
 	for group := 1; group < s.shared.GroupCount; group++ {
 		s.exchange.SendMessage(group, message)
 	}
@@ -134,7 +135,7 @@ func (s *State) resumeAllGroups() {
 // handleResume ignores the message of an earlier restore, which was in its sender's outbox at the backup. If the message
 // is late, the clock starts now: a jump would fire the timers that were set meanwhile too early.
 func (s *State) handleResume(message *exchange.Message) {
-	if restoration := s.shared.Root.Restoration; restoration != nil && int(message.OperationID) == len(restoration.Predecessors) {
+	if restoration := s.shared.Root.Restoration; restoration != nil && message.Sequence == xxh3.HashString(restoration.BackupId) {
 		s.setResumptionTime(max(message.Timestamp, s.shared.Root.Time))
 	}
 }

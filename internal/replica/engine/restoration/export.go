@@ -79,4 +79,8 @@ func (s *State) AdoptRestorations(rows []*exportpb.Restoration) {
 		}
 		s.ImportRestorations(rows)
 	}
+	// A group that was restored before its first shard lacks the earlier restores.
+	for _, row := range rows {
+		s.Root.Restoration.SourceStopTime = max(s.Root.Restoration.SourceStopTime, row.SourceStopTime)
+	}
 }

@@ -157,6 +157,7 @@ func (h *archiveHost) GetSnapshot() archive.LocalSnapshot {
 	return archive.LocalSnapshot{Point: h.snapshot}
 }
 func (h *archiveHost) RequestSnapshot() {}
+func (h *archiveHost) VerifySnapshot()  {}
 func (h *archiveHost) Halt(error)       { h.isDestroyed = true }
 
 func (h *archiveHost) GetRetentions() (_, _ time.Duration) { return 1000 * time.Hour, 1000 * time.Hour }

@@ -223,5 +223,5 @@ func (d *drill) listOrphans(cut *archive.Selection) (processed []reconcile.Proce
 			processed = append(processed, d.bank.processed[position])
 		}
 	}
-	return processed
+	return append(processed, list.Aborts...)
 }

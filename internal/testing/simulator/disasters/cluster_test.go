@@ -99,7 +99,9 @@ func (c *cluster) configureGroups() {
 func (c *cluster) createBackup() *cluster {
 	restored := c.copyCluster()
 	for _, g := range restored.groups {
-		g.MarkRestored(engine.RestoreOptions{BackupID: "backup", OriginClusterID: clusterID, BackupTime: c.time, AnsweredKeys: slices.Clone(c.answeredKeys)})
+		g.MarkRestored(engine.RestoreOptions{
+			BackupID: fmt.Sprint("backup-", c.time), OriginClusterID: clusterID, BackupTime: c.time, AnsweredKeys: slices.Clone(c.answeredKeys),
+		})
 	}
 	return restored
 }

@@ -507,7 +507,7 @@ var bugs = []bug{
 		"max(message.Timestamp, s.shared.Root.Time)",
 		"message.Timestamp"},
 	{"resume-from-earlier-restore", "replica/engine/restore.go",
-		" && int(message.OperationID) == len(restoration.Predecessors)",
+		" && message.Sequence == xxh3.HashString(restoration.BackupId)",
 		""},
 	{"ignore-backup-epoch", "replica/leader/dispatcher.go", "d.backups.ObserveEpoch(frame.BackupEpoch)", ""},
 	{"acknowledge-without-backup-epoch", "replica/leader/dispatcher.go", "d.backups.ObserveEpoch(frame.BackupEpoch)",
