@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -25,6 +26,8 @@ func TestDeposedLeaderServesNoLaterPageOfAList(t *testing.T) {
 	h.requireNoError(err)
 	leader, err := h.cluster.FindLeader(h.ctx, 0)
 	h.requireNoError(err)
+	otherSlots := slices.Delete([]int{0, 1, 2, 3, 4}, leader.Slot, leader.Slot+1)
+	h.requireNoError(h.cluster.Partition(0, [][]int{{leader.Slot}, otherSlots}))
 	h.requireNoError(h.cluster.Pause(leader))
 	for _, id := range []string{"open-0", "open-1"} {
 		_, err = h.client.Cancel(h.ctx, id)
@@ -40,7 +43,7 @@ func TestDeposedLeaderServesNoLaterPageOfAList(t *testing.T) {
 			}
 		})
 	}
-	time.Sleep(100 * time.Millisecond) // Requests that wait in the socket race with the new leader's heartbeat. The test passes without them too.
+	time.Sleep(100 * time.Millisecond) // The requests then wait in the socket, and precede the node's check of its quorum.
 	h.requireNoError(h.cluster.Resume(leader))
 	calls.Wait()
 }

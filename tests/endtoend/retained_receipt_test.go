@@ -20,13 +20,14 @@ func TestRetainedMessageStaysADuplicateAfterAnOutage(t *testing.T) {
 	}
 	h := startOrderingCluster(t, nodeLink, buildOrderingProgram(t))
 	var proofs []client.Message
-	for index := range 2000 {
+	for index := range 20_000 {
 		proofs = append(proofs, newProofFrom("carrier", h.findName(fmt.Sprint("customs-", index), 0)))
 	}
 	contractID, lastKey := h.findName("contract", 1), proofs[len(proofs)-1].Key[0]
 	contract := newWaiter(contractID, "receive", 20*24*time.Hour, contractID)
 	h.programs.startAll(contract)
 	h.programs.sendAll(proofs...)
+	proofs = proofs[len(proofs)-200:] // Their timers fire last.
 	requireDuplicates := func(phase string) {
 		var acceptedCount atomic.Int32
 		writeAll(h.programs, func(ctx context.Context, proof client.Message, done client.Callback) error {
