@@ -9,8 +9,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/program/execution"
 )
 
-// Counter holds a non-negative int64 per key, initially zero. Transactions never wait for each other
-// on a counter, because every decrement is covered by a [Reservation].
+// Counter holds a non-negative int64 per key, initially zero. Transactions take no lock on a counter,
+// because every decrement is covered by a [Reservation]. Only a reservation or a credit that would fail waits for
+// undecided transactions.
 //
 // A reservation that would fail first waits for the outcomes of programs that have already ended: for about 1 s at most,
 // unless the home group of one is unreachable.

@@ -104,7 +104,10 @@ func buildRuleTables() *ruleTables {
 			"io":             compileNames(`Writer\.Write|WriteString`),
 			"fmt":            compileNames(`Fprint\w*`),
 			"sort":           compileNames(`Sort|Stable|Slice|SliceStable|Strings|Ints|Float64s`),
-			"slices":         compileNames(`Sort|SortFunc|SortStableFunc|Reverse`),
+			"slices":         compileNames(`Sort|SortFunc|SortStableFunc|Reverse|(Delete|Compact)(Func)?|Insert|Replace`),
+			"net/url":        compileNames(`Values\.(Add|Set|Del)`),
+			"net/http":       compileNames(`Header\.(Add|Set|Del)`),
+			"net/textproto":  compileNames(`MIMEHeader\.(Add|Set|Del)`),
 			"maps":           compileNames(`Copy|Insert|DeleteFunc`),
 			"container/list": compileNames(`List\.(Push|Insert|Move|Remove|Init)\w*`),
 			"container/heap": compileNames(`Push|Pop|Remove|Fix|Init`),
@@ -125,6 +128,11 @@ func (r *ruleTables) findReason(object types.Object) string {
 func (r *ruleTables) isMutator(function *types.Func) bool {
 	names := r.mutators[function.Pkg().Path()]
 	return names != nil && names.MatchString(getLocalName(function))
+}
+
+// storesInArgument reports whether function is a method of the SDK whose result writes to its argument.
+func storesInArgument(function *types.Func) bool {
+	return function.Pkg().Path() == sdkPath && function.Name() == "Into"
 }
 
 // implicitMethods are called by the SDK or the standard library on values that a program hands them.

@@ -103,7 +103,9 @@ func (w *walker) updateAlias(target *ast.Ident, value ast.Expr) {
 	if !isVariable || w.syntax == nil {
 		return
 	}
-	if location, found := w.findLocation(value, true); found && isReference(variable.Type()) {
+	// A copy of a struct shares what its fields refer to.
+	_, isStruct := variable.Type().Underlying().(*types.Struct)
+	if location, found := w.findLocation(value, true); found && (isStruct || isReference(variable.Type())) {
 		w.aliases[variable] = location
 	} else {
 		delete(w.aliases, variable)
@@ -116,6 +118,9 @@ func (w *walker) visitAssignment(targets, values []ast.Expr) {
 		w.addWrite(target, false, "")
 		switch target := target.(type) {
 		case *ast.SelectorExpr:
+			if root, isIndirect := w.findRoot(target); root != nil && !isIndirect && isReference(w.info.TypeOf(target)) {
+				delete(w.aliases, root) // A copy of a struct gets its own referent. Its other fields are no longer followed.
+			}
 			if field, isVariable := w.info.Uses[target.Sel].(*types.Var); isVariable && field.IsField() {
 				w.addFieldValue(field, value)
 			}

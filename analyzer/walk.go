@@ -192,6 +192,9 @@ func (w *walker) visitCall(call *ast.CallExpr) {
 	if operand := w.findFirstOperand(call); operand != nil && w.rules.isMutator(function) {
 		w.addWrite(operand, true, "")
 	}
+	if storesInArgument(function) && len(call.Args) > 0 {
+		w.addWrite(call.Args[len(call.Args)-1], true, "")
+	}
 	w.visitOperands(call, function, func(operand ast.Expr, location string) {
 		w.addWrite(operand, true, location)
 	})

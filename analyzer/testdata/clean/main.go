@@ -100,3 +100,20 @@ func sortWithoutIterator(_ *reprise.Tx, amounts map[time.Time]int64) (keys []tim
 	}
 	return slices.SortedFunc(maps.Keys(amounts), time.Time.Compare), slices.Sorted(maps.Values(amounts)), count
 }
+
+type priceList struct {
+	Discount int
+	Prices   map[string]int
+}
+
+var defaultPrices priceList
+
+func changeCopy(_ *reprise.Tx, lane string) (priceList, error) {
+	copied := defaultPrices
+	copied.Discount++
+	copied.Prices = maps.Clone(copied.Prices)
+	copied.Prices[lane]++
+	return copied, nil
+}
+
+var _ = reprise.NewProgram("copy", changeCopy)

@@ -165,3 +165,22 @@ var (
 	_ = reprise.NewMap[string, carrier]("carriers") // expect: suggestion: embed reprise.UnknownFields in main.contact, so
 	_ = reprise.NewMap[string, []time.Time]("times")
 )
+
+type tariff struct{ Prices map[string]int }
+
+var (
+	lastEvent     reprise.Message[event]
+	defaultTariff tariff
+	lanes         []string
+	headers       = http.Header{}
+)
+
+func changeGlobalsIndirectly(tx *reprise.Tx, lane string) ([]string, error) {
+	tx.Select(events.Key(lane).Into(&lastEvent)) // expect: changes main.lastEvent
+	copied := defaultTariff
+	copied.Prices[lane]++                  // expect: changes main.defaultTariff
+	headers.Add("Lane", lane)              // expect: changes main.headers
+	return slices.Delete(lanes, 0, 1), nil // expect: changes main.lanes
+}
+
+var _ = reprise.NewProgram("indirect", changeGlobalsIndirectly)

@@ -125,11 +125,14 @@ func refuseRequest(response http.ResponseWriter, request *http.Request, err erro
 	_ = errorWriter.Write(response, request, err)
 }
 
-// discardBody reads a body of up to maxBodyBytes, because a caller whose upload is cut off cannot tell that its request
-// was refused.
+// discardFactor is the ratio of the largest body that is read before its refusal to the largest that is accepted.
+const discardFactor = 8
+
+// discardBody reads the body, because a caller whose upload is cut off cannot tell that its request was refused.
 func discardBody(request *http.Request, maxBodyBytes int64) {
-	if request.ContentLength <= maxBodyBytes {
-		_, _ = io.CopyN(io.Discard, request.Body, maxBodyBytes)
+	awaitsPermission := request.Header.Get("Expect") != "" && request.ContentLength > maxBodyBytes
+	if request.ContentLength <= discardFactor*maxBodyBytes && !awaitsPermission {
+		_, _ = io.CopyN(io.Discard, request.Body, discardFactor*maxBodyBytes)
 	}
 }
 

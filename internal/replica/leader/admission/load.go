@@ -28,6 +28,8 @@ const messageBufferGauge = "bytes of buffered messages"
 // OverloadStatus holds the reason for refusing each kind of write at one moment. A nil error admits.
 type OverloadStatus struct {
 	start, resumption *request.Error
+	// maxStartCount, if positive, is the number of unfinished starts at which the limit of open transactions is reached.
+	maxStartCount int
 	// messageWithoutWaiter applies to a sender that has maxSenderBytes buffered, and subscribedPublication replaces it
 	// for a subscribed key. message applies to all senders. None applies to a message that matches a waiter.
 	messageWithoutWaiter, subscribedPublication, message *request.Error
@@ -109,6 +111,7 @@ func (m *LoadMeter) MeasureLoad(backlog Backlog) OverloadStatus {
 		start:          m.checkGauges(1, queues...),
 		resumption:     m.checkGauges(resumptionFactor, queues...),
 		maxSenderBytes: messageLimit / senderDivisor,
+		maxStartCount:  m.Memory.transactionCount - usage.OpenTransactionCount,
 	}
 	if m.Congestion.CheckLargestOutbox(outboxFactor) != nil {
 		for group := range m.State.Streams {
