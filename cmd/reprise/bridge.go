@@ -10,26 +10,23 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/admin/restore"
 	"github.com/gendry-freight/reprise/internal/admin/upgrade"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/node"
 )
 
-// Each variable names the executable that a bridge runs for the conversion, and that replaces it after the commit.
-// This release sets the first. The next format's release sets the second, which makes this one its bridge.
-const (
-	successorVariable     = "REPRISE_SUCCESSOR"
-	nextSuccessorVariable = "REPRISE_FORMAT5_SUCCESSOR"
-)
+// successorVariable is the buildinfo.Bridge.SuccessorVariable that makes this release the bridge to the next format version.
+const successorVariable = "REPRISE_FORMAT6_SUCCESSOR"
 
-// executeBridge replaces this process by the bridge, with the same arguments. The bridge ignores the fields of the
+// executeBridge replaces this process by bridge, with the same arguments. The bridge ignores the fields of the
 // topology that it does not know.
-func executeBridge(command *cobra.Command) error {
-	path, err := upgrade.FindBridge()
+func executeBridge(command *cobra.Command, bridge buildinfo.Bridge) error {
+	path, err := upgrade.FindBridge(bridge)
 	if err != nil {
 		return err
 	}
 	self, err := os.Executable()
 	if err == nil {
-		err = os.Setenv(successorVariable, self)
+		err = os.Setenv(bridge.SuccessorVariable, self)
 	}
 	if err != nil {
 		return err

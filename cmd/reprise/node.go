@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/node"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -56,14 +57,15 @@ SIGINT and SIGTERM stop the node in these steps, each with a time limit. A secon
 			output.reportLoss = func(lineCount int) {
 				config.Logger.Warn("dropped log lines while the output was blocked", "line_count", lineCount)
 			}
-			config.Successor = os.Getenv(nextSuccessorVariable)
+			config.Successor = os.Getenv(successorVariable)
 			err = node.Run(command.Context(), config)
-			if !errors.Is(err, node.ErrNeedsBridge) && !errors.Is(err, node.ErrUpgradeCommitted) {
+			earlier, isEarlier := errors.AsType[node.EarlierFormatError](err)
+			if !isEarlier && !errors.Is(err, node.ErrUpgradeCommitted) {
 				return err
 			}
 			output.waitUntilDrained(logFlushTimeout)
-			if errors.Is(err, node.ErrNeedsBridge) {
-				return executeBridge(command)
+			if config.Successor == "" { // Otherwise the successor selects the bridge.
+				return executeBridge(command, buildinfo.GetBridge(earlier.FormatVersion))
 			}
 			return replaceProcess(command, config.Successor)
 		},

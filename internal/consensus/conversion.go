@@ -14,8 +14,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
-// bridgeIdentityVersion marks the identity file of a replica of format version 2, 3 or 4. Its releases refuse identityVersion.
-const bridgeIdentityVersion = 1
+// The version of an identity file is its replica's format version minus identityVersionOffset. The format versions 2 and 3
+// count as 4. Each release refuses a higher version than its own.
+const identityVersionOffset = 3
 
 // conversionIndexPath has the index of a converted state as a little-endian word. The entries up to it have an earlier
 // format version, so no peer may get them.
@@ -39,16 +40,20 @@ func discardEarlierEntries(config *Config, log *wal.Log) error {
 	return log.Compact(index)
 }
 
-// HasEarlierFormat reports whether the replica in directory, or else its quarantined one, is from an earlier format version.
-func HasEarlierFormat(fileSystem platform.FileSystem, directory string) bool {
+// FindEarlierFormat returns the format version of the replica in directory, or else of its quarantined one, if that is an
+// earlier version. Otherwise it returns zero.
+func FindEarlierFormat(fileSystem platform.FileSystem, directory string) (formatVersion uint32) {
 	for _, parent := range []string{directory, path.Join(directory, damagedDirectory)} {
 		for _, relativePath := range []string{identityPath, corruptMarkerPath} {
-			if _, version, err := disk.ReadChecksummedFile(fileSystem, path.Join(parent, relativePath), identityVersion); !errors.Is(err, fs.ErrNotExist) {
-				return version == bridgeIdentityVersion
+			_, version, err := disk.ReadChecksummedFile(fileSystem, path.Join(parent, relativePath), identityVersion)
+			if err == nil && version < identityVersion {
+				return version + identityVersionOffset
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return 0
 			}
 		}
 	}
-	return false
+	return 0
 }
 
 // IsMember reports whether directory has a readable identity with a Raft ID.
@@ -57,9 +62,9 @@ func IsMember(fileSystem platform.FileSystem, directory, clusterID string, self 
 	return identity.GetRaftId() != raft.None
 }
 
-// MarkEarlierFormat lets the bridge open a directory for which IsMember is false.
-func MarkEarlierFormat(fileSystem platform.FileSystem, directory string) error {
-	return setIdentityVersion(fileSystem, directory, bridgeIdentityVersion)
+// MarkEarlierFormat lets the bridge of formatVersion open a directory for which IsMember is false.
+func MarkEarlierFormat(fileSystem platform.FileSystem, directory string, formatVersion uint32) error {
+	return setIdentityVersion(fileSystem, directory, formatVersion-identityVersionOffset)
 }
 
 // setIdentityVersion ignores an identity file that is absent or damaged.
@@ -77,11 +82,11 @@ func setIdentityVersion(fileSystem platform.FileSystem, directory string, versio
 // ActivateConvertedState moves stateDirectory into the latest snapshot of a replica of an earlier format version. position
 // has its index, term and membership. The log, the term and the vote stay, so the replica keeps all its promises.
 //
-// HasEarlierFormat is false afterwards. Until then the call can be repeated after a crash.
+// FindEarlierFormat returns zero afterwards. Until then the call can be repeated after a crash.
 func ActivateConvertedState(fileSystem platform.FileSystem, directory, stateDirectory string, position *snapshot.Manifest) error {
 	store := snapshot.Store{FileSystem: fileSystem, RootDirectory: directory, RelativePath: snapshotDirectory}
-	// The name is the same in each call, and follows those of all earlier snapshots.
-	position.Name = snapshot.GetNextName("100000000000", position.Index)
+	// The name is the same in each call, and follows those of all earlier snapshots, including the conversion to version 5.
+	position.Name = snapshot.GetNextName("200000000000", position.Index)
 	latest, _, err := store.Open()
 	if err != nil {
 		return err

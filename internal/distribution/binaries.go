@@ -22,8 +22,8 @@ var (
 // buildEnvironment overrides the user's settings that would change the executables.
 var buildEnvironment = []string{"CGO_ENABLED=0", "GOOS=linux", "GOAMD64=v1", "GOARM64=v8.0", "GOWORK=off", "GOFLAGS=-trimpath -buildvcs=false"}
 
-// buildBinaryTree compiles buildDirectory, which holds sources, and bridgeDirectory. It returns the content of a binary archive.
-func buildBinaryTree(sources fileTree, buildDirectory, bridgeDirectory, architecture string) (fileTree, error) {
+// buildBinaryTree compiles buildDirectory, which holds sources and a subdirectory for each bridge. It returns the content of a binary archive.
+func buildBinaryTree(sources fileTree, buildDirectory, architecture string) (fileTree, error) {
 	tree := fileTree{}
 	for sourcePath, source := range sources {
 		if bundledSourcePattern.MatchString(sourcePath) {
@@ -33,7 +33,12 @@ func buildBinaryTree(sources fileTree, buildDirectory, bridgeDirectory, architec
 	if err := addCommands(tree, buildDirectory, architecture, "./cmd/reprise", "./cmd/freight"); err != nil {
 		return nil, err
 	}
-	return tree, addCommands(tree, bridgeDirectory, architecture, buildinfo.BridgePackage)
+	for _, bridge := range buildinfo.Bridges {
+		if err := addCommands(tree, filepath.Join(buildDirectory, bridge.Name), architecture, bridge.GetPackagePath()); err != nil {
+			return nil, err
+		}
+	}
+	return tree, nil
 }
 
 // addCommands adds the executables of packages in buildDirectory, and the licenses of the modules that they link.

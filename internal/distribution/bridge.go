@@ -11,19 +11,21 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 )
 
-// bridgeSourcePath is the file of a source archive that has the sources of the bridge.
-const bridgeSourcePath = buildinfo.BridgeName + "-source.tar"
+// getBridgeSourcePath returns the file of a source archive that has the sources of bridge.
+func getBridgeSourcePath(bridge buildinfo.Bridge) string { return bridge.Name + "-source.tar" }
 
-// readBridgeSource returns a tar archive of the files from which the bridge is built.
-func readBridgeSource() (string, error) {
-	if archive, err := os.ReadFile(bridgeSourcePath); !errors.Is(err, fs.ErrNotExist) {
+// readBridgeSource returns a tar archive of the files from which bridge is built.
+func readBridgeSource(bridge buildinfo.Bridge) (string, error) {
+	if archive, err := os.ReadFile(getBridgeSourcePath(bridge)); !errors.Is(err, fs.ErrNotExist) {
 		return string(archive), err
 	}
 	archive, err := readOutput(exec.Command("git", "-c", "tar.umask=022", "-c", "core.autocrlf=false", "archive", "--format=tar",
-		buildinfo.BridgeCommit, "--", ".", ":!*_test.go", ":!*/testdata/*", ":!tests", ":!docs", ":!journal", ":!examples"))
+		bridge.Commit, "--", ".", ":!*_test.go", ":!*/testdata/*", ":!tests", ":!docs", ":!journal", ":!examples"))
 	if err != nil {
 		return "", fmt.Errorf("%w\nThe bridge needs a source archive or the git history; in a shallow clone, run git fetch --unshallow", err)
 	}
@@ -50,18 +52,26 @@ func extractBridgeSource(source, directory string) error {
 	}
 }
 
-// buildBridge compiles the bridge for this machine into outputDirectory.
-func buildBridge(outputDirectory string) error {
-	outputPath, err := filepath.Abs(filepath.Join(outputDirectory, buildinfo.BridgeName))
+// buildBridges compiles the bridges for this machine into outputDirectory.
+func buildBridges(outputDirectory string) error {
+	var builds errgroup.Group
+	for _, bridge := range buildinfo.Bridges {
+		builds.Go(func() error { return buildBridge(bridge, outputDirectory) })
+	}
+	return builds.Wait()
+}
+
+func buildBridge(bridge buildinfo.Bridge, outputDirectory string) error {
+	outputPath, err := filepath.Abs(filepath.Join(outputDirectory, bridge.Name))
 	if err != nil {
 		return err
 	}
-	source, err := readBridgeSource()
+	source, err := readBridgeSource(bridge)
 	if err != nil {
 		return err
 	}
 	// With -trimpath, the build cache does not depend on the directory.
-	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", outputPath, buildinfo.BridgePackage)
+	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", outputPath, bridge.GetPackagePath())
 	command.Dir, err = os.MkdirTemp("", "reprise-bridge-")
 	if err != nil {
 		return err

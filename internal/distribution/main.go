@@ -3,7 +3,6 @@
 package main
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -22,11 +21,11 @@ var architectures = []string{"amd64", "arm64"}
 
 func main() {
 	version := flag.String("version", "", "the version of the release (default: that of the source archive, or else from git describe)")
-	bridgeDirectory := flag.String("bridge", "", "only build the bridge for this machine, into this directory")
+	bridgeDirectory := flag.String("bridge", "", "only build the bridges for this machine, into this directory")
 	flag.Parse()
 	var err error
 	if *bridgeDirectory != "" {
-		err = buildBridge(*bridgeDirectory)
+		err = buildBridges(*bridgeDirectory)
 	} else {
 		err = buildRelease(*version)
 	}
@@ -47,11 +46,6 @@ func buildRelease(requestedVersion string) error {
 		return err
 	}
 	sources[buildinfo.ReleaseVersionPath] = file{content: []byte(version + "\n")}
-	bridgeSource, err := readBridgeSource()
-	if err != nil {
-		return err
-	}
-	sources[bridgeSourcePath] = file{content: []byte(bridgeSource)}
 
 	// Compiling a copy of the archived files shows that the source archive is complete.
 	buildDirectory, err := os.MkdirTemp("", "reprise-dist-")
@@ -59,14 +53,23 @@ func buildRelease(requestedVersion string) error {
 		return err
 	}
 	defer os.RemoveAll(buildDirectory)
-	bridgeDirectory := filepath.Join(buildDirectory, buildinfo.BridgeName)
-	if err := errors.Join(sources.writeDirectory(buildDirectory), extractBridgeSource(bridgeSource, bridgeDirectory)); err != nil {
+	for _, bridge := range buildinfo.Bridges {
+		source, err := readBridgeSource(bridge)
+		if err == nil {
+			err = extractBridgeSource(source, filepath.Join(buildDirectory, bridge.Name))
+		}
+		if err != nil {
+			return err
+		}
+		sources[getBridgeSourcePath(bridge)] = file{content: []byte(source)}
+	}
+	if err := sources.writeDirectory(buildDirectory); err != nil {
 		return err
 	}
 	names, trees := []string{"reprise-" + version + "-source"}, []fileTree{sources}
 	for _, architecture := range architectures {
 		fmt.Fprintf(os.Stderr, "Compiling %s for linux/%s...\n", version, architecture)
-		tree, err := buildBinaryTree(sources, buildDirectory, bridgeDirectory, architecture)
+		tree, err := buildBinaryTree(sources, buildDirectory, architecture)
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/exportfile"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -25,14 +26,15 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// What the bridge leaves in a data directory. Its commit fixes these names and formats.
+// What a bridge leaves in a data directory. Its commit fixes these names and formats.
 const (
 	// conversionDirectory is the argument of ConvertState.
 	conversionDirectory = "upgrade.tmp"
 	// conversionFile has a conversionHeader, and then the position of the converted state as a snapshot.Manifest.
 	conversionFile = conversionDirectory + "/converted"
-	// commitFile has a reprisev1.UpgradeCommit. It stays, so that a node which was down can learn of the commit.
-	commitFile         = "upgrade-commit"
+	// These have a reprisev1.UpgradeCommit. They stay, so that a node which was down can learn of the commit.
+	bridge4CommitFile  = "upgrade-commit"
+	bridge5CommitFile  = "upgrade-commit-6"
 	upgradeFileVersion = 1
 )
 
@@ -44,10 +46,14 @@ const (
 // conversionHeader is stored in little-endian order.
 type conversionHeader struct{ Attempt, StateHash uint64 }
 
-// ErrNeedsBridge means that the data directory, or the cluster that it has to join, has an earlier format version.
-var ErrNeedsBridge = errors.New("the data has an earlier format version")
+// EarlierFormatError means that the data directory, or the cluster that it has to join, needs the bridge for FormatVersion.
+type EarlierFormatError struct{ FormatVersion uint32 }
 
-// ConvertState stores the state of the exportfile rows in directory, and returns its hash. It fails if a node could not
+func (e EarlierFormatError) Error() string {
+	return fmt.Sprintf("the data has the earlier format version %d", e.FormatVersion)
+}
+
+// ConvertState stores the state of the exportfile rows in directory, and returns its tagged hash. It fails if a node could not
 // start with topologyPath, which the bridge checks less strictly.
 func ConvertState(ctx context.Context, rows *os.File, group int, topologyPath, directory string) (stateHash uint64, err error) {
 	cluster, err := topology.Load(topologyPath)
@@ -63,34 +69,45 @@ func ConvertState(ctx context.Context, rows *os.File, group int, topologyPath, d
 	go getHeapRange().prefaultPages(ctx)
 	go tuneGarbageCollector(ctx)
 	enlargePipe(rows)
-	return replica.ImportState(replica.Config{
+	stateHash, err = replica.ImportState(replica.Config{
 		ClusterID: cluster.ClusterID,
 		Self:      platform.NodeID{Group: group}, GroupCount: cluster.GetInitialGroupCount(), FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: directory,
 	}, exportfile.BindSource(rows), filepath.Join(directory, convertedStateName), true)
+	return formatversion.TagConvertedHash(stateHash, formatversion.Latest), err
 }
 
-// readUpgradeCommit returns nil if dataDirectory has no intact commitFile. The bridge then asks the cluster again.
-func readUpgradeCommit(dataDirectory string) *reprisev1.UpgradeCommit {
-	commit := &reprisev1.UpgradeCommit{}
-	content, _, err := disk.ReadChecksummedFile(disk.OS{}, filepath.Join(dataDirectory, commitFile), upgradeFileVersion)
-	if err != nil || commit.UnmarshalVT(content) != nil {
-		return nil
+// readUpgradeCommit returns nil if dataDirectory has no intact commit of an upgrade to formatVersion. The bridge then asks the
+// cluster again.
+func readUpgradeCommit(dataDirectory string, formatVersion uint32) *reprisev1.UpgradeCommit {
+	for _, name := range []string{bridge5CommitFile, bridge4CommitFile} {
+		commit := &reprisev1.UpgradeCommit{}
+		content, _, err := disk.ReadChecksummedFile(disk.OS{}, filepath.Join(dataDirectory, name), upgradeFileVersion)
+		if err == nil && commit.UnmarshalVT(content) == nil && formatversion.GetConvertedVersion(commit.ConvertedHashes...) == formatVersion {
+			return commit
+		}
 	}
-	return commit
+	return nil
 }
 
-// NeedsBridge reports whether dataDirectory has a replica that only the bridge can open. It changes nothing.
-func NeedsBridge(dataDirectory string) bool {
-	return consensus.HasEarlierFormat(disk.OS{}, dataDirectory) && readUpgradeCommit(dataDirectory) == nil
+// CheckFormat returns an EarlierFormatError if dataDirectory has a replica that only a bridge can open. It changes nothing.
+func CheckFormat(dataDirectory string) error {
+	switch version := consensus.FindEarlierFormat(disk.OS{}, dataDirectory); {
+	case version == 0 || readUpgradeCommit(dataDirectory, formatversion.Latest) != nil:
+		return nil
+	case readUpgradeCommit(dataDirectory, version+1) != nil: // The next bridge completes that upgrade.
+		return EarlierFormatError{version + 1}
+	default:
+		return EarlierFormatError{version}
+	}
 }
 
 // completeUpgrade activates the converted state of a locked data directory whose upgrade is committed. Without the state
 // that a majority has converted, the replica is rebuilt from its peers.
 func completeUpgrade(config Config) (err error) {
-	directory, commit := config.DataDirectory, readUpgradeCommit(config.DataDirectory)
-	if consensus.HasEarlierFormat(disk.OS{}, directory) {
+	directory, commit := config.DataDirectory, readUpgradeCommit(config.DataDirectory, formatversion.Latest)
+	if consensus.FindEarlierFormat(disk.OS{}, directory) != 0 {
 		if commit == nil {
-			return ErrNeedsBridge
+			return CheckFormat(directory)
 		}
 		position, err := readConvertedPosition(config, commit)
 		if err == nil && position != nil && consensus.IsMember(disk.OS{}, directory, config.Topology.ClusterID, config.Self) {
@@ -105,7 +122,7 @@ func completeUpgrade(config Config) (err error) {
 			return fmt.Errorf("complete the upgrade of %s: %w", directory, err)
 		}
 	}
-	if commit == nil {
+	if commit == nil || formatversion.GetConvertedVersion(readConversion(directory).hash) > formatversion.Latest {
 		return nil
 	}
 	return os.RemoveAll(filepath.Join(directory, conversionDirectory))
@@ -129,7 +146,7 @@ func readConvertedPosition(config Config, commit *reprisev1.UpgradeCommit) (*sna
 	return position, position.UnmarshalVT(content[headerBytes:])
 }
 
-// watchForBridge returns ErrNeedsBridge if this node has no replica, and its group has not been upgraded.
+// watchForBridge returns an EarlierFormatError if this node has no replica, and its group has not been upgraded.
 func (n *node) watchForBridge(ctx context.Context) error {
 	config := n.config
 	for count := 1; n.getActiveFormatVersion() == 0; count++ {
@@ -138,7 +155,7 @@ func (n *node) watchForBridge(ctx context.Context) error {
 		version, _ := routing.GetNodeClient(n.router, peer, reprisev1connect.NewUpgradeServiceClient).GetNodeVersion(callContext, &reprisev1.GetNodeVersionRequest{})
 		cancel()
 		if active := version.GetActiveFormatVersion(); active != 0 && active < formatversion.Latest {
-			return ErrNeedsBridge
+			return EarlierFormatError{buildinfo.GetBridge(active).FormatVersion}
 		}
 		if !contexttime.Sleep(ctx, bridgeProbeInterval) {
 			break
@@ -147,13 +164,13 @@ func (n *node) watchForBridge(ctx context.Context) error {
 	return nil
 }
 
-// prepareForBridge follows an ErrNeedsBridge of watchForBridge, once the replica has stopped.
-func prepareForBridge(config Config) error {
+// prepareForBridge follows the error of watchForBridge, once the replica has stopped.
+func prepareForBridge(config Config, cause EarlierFormatError) error {
 	if consensus.IsMember(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self) {
 		return errAddressesOutdated // The other peers have added this node meanwhile, so it only restarts.
 	}
-	if err := consensus.MarkEarlierFormat(disk.OS{}, config.DataDirectory); err != nil {
+	if err := consensus.MarkEarlierFormat(disk.OS{}, config.DataDirectory, cause.FormatVersion); err != nil {
 		return err
 	}
-	return ErrNeedsBridge
+	return cause
 }

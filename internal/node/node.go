@@ -23,6 +23,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/node/monitoring"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/node/transport"
@@ -123,8 +124,8 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		return err
 	}
 	n := &node{
-		config: config, upgradeCommit: readUpgradeCommit(config.DataDirectory), pendingLookupIDs: semaphore.NewWeighted(maxPendingLookupIDs),
-		initializationRequests: make(chan initializationRequest),
+		config: config, upgradeCommit: readUpgradeCommit(config.DataDirectory, formatversion.Latest),
+		pendingLookupIDs: semaphore.NewWeighted(maxPendingLookupIDs), initializationRequests: make(chan initializationRequest),
 	}
 	n.isShardMapStored, err = checkStoredShardMap(config)
 	if err != nil {
@@ -234,9 +235,10 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 			return nil
 		})
 	}
-	switch err := errors.Join(group.Wait(), n.transport.Close()); {
-	case errors.Is(err, ErrNeedsBridge):
-		return prepareForBridge(config)
+	err = errors.Join(group.Wait(), n.transport.Close())
+	switch earlier, isEarlier := errors.AsType[EarlierFormatError](err); {
+	case isEarlier:
+		return prepareForBridge(config, earlier)
 	case n.upgrade.commit.Load() != nil:
 		return ErrUpgradeCommitted
 	default:

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -36,8 +37,8 @@ import (
 )
 
 // A node with a Config.Successor is the bridge to the next format version. It leaves the files of conversion.go, with
-// successorCommitFile in place of commitFile.
-const successorCommitFile = commitFile + "-6"
+// its commit in successorCommitFile.
+const successorCommitFile = "upgrade-commit-7"
 
 const (
 	upgradePollInterval = 25 * time.Millisecond
@@ -64,7 +65,7 @@ type upgradeProgress struct {
 
 // followUpgrade converts each sealed state, and follows the decisions of group 0. It returns true once the commit is stored.
 func (n *node) followUpgrade(ctx context.Context) (isCommitted bool) {
-	n.upgrade.conversion.Store(n.readConversion())
+	n.upgrade.conversion.Store(readConversion(n.config.DataDirectory))
 	for count := 0; contexttime.Sleep(ctx, upgradePollInterval); count++ {
 		var peer *reprisev1.UpgradeStatus
 		queryContext, cancel := context.WithTimeout(ctx, peerStatusTimeout)
@@ -81,6 +82,9 @@ func (n *node) followUpgrade(ctx context.Context) (isCommitted bool) {
 			peer = n.askGroupZero(ctx)
 		}
 		commit := peer.GetCommit()
+		if formatversion.GetConvertedVersion(commit.GetConvertedHashes()...) <= formatversion.Latest {
+			commit = nil // The peer reports the upgrade to the present version.
+		}
 		if phase == engine.PhaseCommitted {
 			commit = &reprisev1.UpgradeCommit{ClusterId: n.config.Topology.ClusterID, Attempt: attempt, ConvertedHashes: own.Change.ConvertedHashes}
 		}
@@ -112,8 +116,8 @@ func (n *node) askGroupZero(ctx context.Context) *reprisev1.UpgradeStatus {
 	return status
 }
 
-func (n *node) readConversion() *conversion {
-	content, _, err := disk.ReadChecksummedFile(disk.OS{}, n.getDataPath(conversionFile), upgradeFileVersion)
+func readConversion(dataDirectory string) *conversion {
+	content, _, err := disk.ReadChecksummedFile(disk.OS{}, filepath.Join(dataDirectory, conversionFile), upgradeFileVersion)
 	var header conversionHeader
 	if _, decodeErr := binary.Decode(content, binary.LittleEndian, &header); err != nil || decodeErr != nil {
 		return &conversion{}
@@ -194,7 +198,7 @@ func (n *node) advanceUpgrade(ctx context.Context, change *enginepb.PhaseChange)
 func (n *node) describeUpgrade(own replica.UpgradeStatus) *reprisev1.UpgradeStatus {
 	status := &reprisev1.UpgradeStatus{
 		MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: n.getActiveFormatVersion(), IsHistoryConverted: true,
-		Phase: reprisev1.UpgradePhase(own.Change.GetPhase()), Attempt: own.Change.GetAttempt(), Commit: n.upgrade.commit.Load(),
+		Phase: reprisev1.UpgradePhase(own.Change.GetPhase()), Attempt: own.Change.GetAttempt(), Commit: cmp.Or(n.upgrade.commit.Load(), n.upgradeCommit),
 		OpenTransactionCount: uint64(own.OpenTransactionCount), UnsettledWork: own.UnsettledWork,
 	}
 	for _, stream := range own.Streams {

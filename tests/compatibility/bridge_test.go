@@ -8,7 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 )
 
-// The code of earlier format versions exists only at buildinfo.BridgeCommit, and so do these tests.
+// The code of the format versions 2 to 4 exists only at buildinfo.Bridge4.Commit, and so do these tests.
 var bridgeTestNames = []string{
 	"TestExactlyTheUnprovenKeysAreQuarantined",
 	"TestOverwrittenCounterIsQuarantined",
@@ -25,14 +25,14 @@ var bridgeTestNames = []string{
 
 func TestBridgePassesItsOwnTests(t *testing.T) {
 	t.Parallel()
-	output, err := previousrelease.Release(buildinfo.BridgeCommit).RunTests(t.Context(), t.TempDir(),
+	output, err := previousrelease.Release(buildinfo.Bridge4.Commit).RunTests(t.Context(), t.TempDir(),
 		"^("+strings.Join(bridgeTestNames, "|")+")$", "./internal/replica", "./internal/replica/engine")
 	if err != nil {
 		t.Fatalf("go test: %v\n%s", err, output)
 	}
 	for _, name := range bridgeTestNames {
 		if !strings.Contains(string(output), "--- PASS: "+name+" ") {
-			t.Errorf("%s has not run at commit %s", name, buildinfo.BridgeCommit)
+			t.Errorf("%s has not run at commit %s", name, buildinfo.Bridge4.Commit)
 		}
 	}
 }

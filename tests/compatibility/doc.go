@@ -25,8 +25,9 @@
 // The archive's deployment is a shell script that starts testdata/program, which the test builds with the archive's
 // release.
 //
-// TestDataOfEarlierReleasesOpensWhole lets the executables of each earlier release write data directories and a backup
-// under load, with open transactions in every state. It converts and restores them, also with SIGKILL at each step.
+// TestDataOfEarlierReleasesOpensWhole lets the executables of each earlier release write data directories, a backup and,
+// from format version 5 on, an archive. They are under load, with open transactions in every state. It converts and
+// restores the data, also with SIGKILL at each step.
 // -installed PATH tests the reprise of a release archive. TestBridgePassesItsOwnTests runs the tests of the exporter and
-// of damaged data at the bridge's pinned commit.
+// of damaged data at the first bridge's pinned commit.
 package compatibility

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/signing"
@@ -38,7 +39,9 @@ const (
 )
 
 // earlierReleases is indexed by format version.
-var earlierReleases = map[uint32]previousrelease.Release{2: previousrelease.Version2, 3: previousrelease.Version3, 4: previousrelease.Version4}
+var earlierReleases = map[uint32]previousrelease.Release{
+	2: previousrelease.Version2, 3: previousrelease.Version3, 4: previousrelease.Version4, 5: previousrelease.Version5,
+}
 
 // launcherFormat is the deployed executable. It keeps a Go executable of several megabytes out of each data
 // directory and backup: it runs the worker in the nearest parent directory, which the test builds from the source.
@@ -85,13 +88,16 @@ func newWorkspace(t *testing.T, directory string, formatVersion uint32) *workspa
 	return w.bindTest(t)
 }
 
-// buildReprise builds a reprise executable, and for earlier formats the bridge. Their replicas add clockOffset to the date.
+// buildReprise builds a reprise executable, and the bridge for w.formatVersion, or all bridges if that is zero.
+// Their replicas add clockOffset to the date.
 func (w *workspace) buildReprise(clockOffset time.Duration) {
 	linkerFlags := fmt.Sprintf("-ldflags=-s -X %s=%v", wallClockOffset, clockOffset)
 	var builds errgroup.Group
 	builds.Go(func() error { return buildPresent(w.Context(), w.getPath("reprise"), "cmd/reprise", linkerFlags) })
-	if w.formatVersion < formatversion.Latest {
-		builds.Go(func() error { return previousrelease.BuildBridge(w.Context(), w.directory, linkerFlags) })
+	for _, bridge := range buildinfo.Bridges {
+		if w.formatVersion == 0 || w.formatVersion < formatversion.Latest && bridge == buildinfo.GetBridge(w.formatVersion) {
+			builds.Go(func() error { return previousrelease.BuildBridge(w.Context(), bridge, w.directory, linkerFlags) })
+		}
 	}
 	w.requireNoError(builds.Wait())
 }

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -24,7 +25,12 @@ const (
 	bankServing
 )
 
-const bankReply = `"paid"`
+const (
+	bankReply = `"paid"`
+	// requestTimeout is also how long a leader waits for a killed predecessor that has claimed a non-idempotent request. That
+	// delays its stop and an upgrade's drain, so it is below upgrade.DefaultDrainTimeout and outcomeTimeout.
+	requestTimeout = 20 * time.Second
+)
 
 // bankRequest is what the bank knows about the requests with one body.
 type bankRequest struct {
@@ -52,10 +58,12 @@ func (w *workspace) startBank(mode bankMode, earlierRequests map[string]bankRequ
 	return bank
 }
 
-// getEndpoints takes nil for an earlier release, which refuses the field read_only. The timeout is testTimeout, so a
-// "silent" request stays in flight until the recording ends.
+// getEndpoints takes nil for an earlier release, which refuses the field read_only.
 func (b *mockBank) getEndpoints(readOnly *bool) map[string]topology.Endpoint {
-	keys, timeout := []string{getEndpointPublicKey()}, topology.Duration(testTimeout)
+	keys, timeout := []string{getEndpointPublicKey()}, topology.Duration(requestTimeout)
+	if b.mode == bankRecording { // A "silent" request stays in flight until the recording ends.
+		timeout = topology.Duration(testTimeout)
+	}
 	return map[string]topology.Endpoint{
 		"idempotent":     {URL: b.url, PublicKeys: keys, Timeout: timeout, Idempotent: true, ReadOnly: readOnly},
 		"non-idempotent": {URL: b.url, PublicKeys: keys, Timeout: timeout},

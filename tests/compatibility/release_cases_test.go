@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -270,6 +271,7 @@ var releaseCases = []releaseCase{
 			r.sendMessage("#go", "go")
 			r.requireOutcome("@payment", "paid go paid")
 			// A new leader cannot know that the claimed attempt was refused.
+			r.resolveIfHeld("@throttled", "--send")
 			r.requireOutcome("@throttled", "paid", "aborted:outcome_unknown")
 		},
 	},
@@ -280,7 +282,8 @@ var releaseCases = []releaseCase{
 			r.waitForRequest("@payment", "non-idempotent silent")
 		},
 		resume: func(r *caseRun) {
-			if r.isRestored {
+			r.resolveIfHeld("@payment", "--reply", bankReply)
+			if r.isRestored || r.recording.FormatVersion >= 5 {
 				r.requireOutcome("@payment", "paid")
 				r.requireValue("$a", 1)
 			} else {
@@ -293,7 +296,16 @@ var releaseCases = []releaseCase{
 		setup: func(r *caseRun) {
 			r.suspendScript("@payment", "fetch non-idempotent now; select channel:#unused", "message")
 		},
-		resume: func(r *caseRun) { r.cancelTransaction("@payment") },
+		resume: func(r *caseRun) {
+			if r.recording.FormatVersion < 5 {
+				r.cancelTransaction("@payment")
+				return
+			}
+			if _, err := r.client.Cancel(r.ctx, r.expandNames("@payment")); !errors.Is(err, client.ErrFailedPrecondition) {
+				r.Fatalf("Cancel returned %v, expected %v", err, client.ErrFailedPrecondition)
+			}
+			r.requireWrite(r.client.Terminate(r.ctx, r.expandNames("@payment")))
+		},
 		expire: func(r *caseRun) {
 			aborted, err := r.client.Wait(r.ctx, r.expandNames("@payment"))
 			r.requireNoError(err)
@@ -343,6 +355,25 @@ var releaseCases = []releaseCase{
 			r.requireValue("%k", "b")
 		},
 	},
+	stagesCase,
+}
+
+// resolveIfHeld waits until the transaction ends, or its request waits for an operator, as it can from format version 5 on.
+func (r *caseRun) resolveIfHeld(id string, resolutionFlags ...string) {
+	r.Helper()
+	r.pollUntilNoError(func() error {
+		if r.recording.FormatVersion < 5 || r.lookUpTransaction(id).Status != client.StatusOpen {
+			return nil
+		}
+		for request, err := range r.client.ListUnresolvedRequests(r.ctx) {
+			r.requireNoError(err)
+			if request.TransactionID == r.expandNames(id) {
+				r.runReprise(append([]string{"tx", "resolve", request.TransactionID, r.getAddressFlag()}, resolutionFlags...)...)
+				return nil
+			}
+		}
+		return fmt.Errorf("%s is open, and has no unresolved request", id)
+	})
 }
 
 // newPausedRun and newCancellationRun are outside releaseCases, because their setup must follow that of all others.

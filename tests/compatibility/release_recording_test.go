@@ -87,9 +87,13 @@ func (w *workspace) startScriptCluster(executable string, recorded *recording, b
 	if executable == recorded.getPath("reprise") {
 		readOnly = nil
 	}
+	settings := topology.Settings{SnapshotLogBytes: 1 << 20}
+	if recorded.FormatVersion >= 5 {
+		settings.StateCacheBytes = 1 // Suspended transactions and buffered messages move to the disk.
+	}
 	return &scriptCluster{recording: recorded, bank: bank, commits: commits, runningCluster: w.startNodes(localcluster.Config{
 		Binary: w.getPath(nodeLinkName), Directory: w.getPath(clusterName), GroupCount: groupCount, Endpoints: bank.getEndpoints(readOnly),
-		Settings: topology.Settings{SnapshotLogBytes: 1 << 20}, Environment: []string{"PATH=", "GOMAXPROCS=4"},
+		Settings: settings, Environment: []string{"PATH=", "GOMAXPROCS=4"},
 	})}
 }
 
@@ -127,14 +131,19 @@ func (c *scriptCluster) waitForOutcome(id string, expectedOutcomes ...string) (o
 	return outcome, err
 }
 
-// recordRelease builds the executables of release in the workspace. Under load they write a backup, an audit file, and
-// data directories that end with a crash of one group after the other.
+// recordRelease builds the executables of release in the workspace. Under load they write a backup, an audit file, from
+// format version 5 on an archive, and data directories that end with a crash of one group after the other.
 func (w *workspace) recordRelease(release previousrelease.Release, formatVersion uint32) {
 	var builds errgroup.Group
 	builds.Go(func() error { return release.Build(w.Context(), w.getPath("reprise"), "cmd/reprise", "-ldflags=-s") })
 	for _, name := range []string{scriptName, pausedScriptName} {
 		builds.Go(func() error {
 			return release.Build(w.Context(), w.getPath(name), "tests/compatibility/testdata/script", "-ldflags=-s -X main.programName="+name)
+		})
+	}
+	if formatVersion >= 5 {
+		builds.Go(func() error {
+			return release.Build(w.Context(), w.getPath(stagesName), "tests/compatibility/testdata/stages", "-ldflags=-s")
 		})
 	}
 	w.requireNoError(builds.Wait())
@@ -145,6 +154,10 @@ func (w *workspace) recordRelease(release previousrelease.Release, formatVersion
 	paused, err := c.client.Deploy(c.ctx, c.readFile(pausedScriptName))
 	c.requireNoError(err)
 	recorded.PausedDeployment = paused.ID
+	if formatVersion >= 5 {
+		c.deployBuild(stagesName)
+		c.beginArchive()
+	}
 	c.deployBuild(scriptName)
 	background := c.newLoad(recordedLoadName, "idempotent")
 	background.startClients()
@@ -156,6 +169,12 @@ func (w *workspace) recordRelease(release previousrelease.Release, formatVersion
 	c.newCancellationRun(backupName).beginCancellation()
 	recorded.BackupTimestamps = c.commits.copyTimestamps()
 	c.createBackupWithChunksInFlight()
+	if formatVersion >= 5 {
+		c.endArchive()
+		if !strings.Contains(string(c.readFile(backupName, "manifest.json")), ".rows") {
+			c.Fatal("the backup has no rows on disk")
+		}
+	}
 
 	c.newCancellationRun(clusterName).beginCancellation()
 	for slot := range platform.GroupSize {
@@ -211,6 +230,7 @@ func (c *scriptCluster) waitForSnapshots() {
 // addReferenceKeys finishes the transactions on the release that started them, to learn their idempotency keys.
 func (r *recording) addReferenceKeys(t *testing.T) {
 	w := (&workspace{directory: t.TempDir()}).bindTest(t)
+	w.requireNoError(os.Symlink(r.getPath("reprise"), w.getPath("reprise")))
 	c := w.startRecordedCluster(r.getPath("reprise"), r)
 	c.finishTransactions()
 	for body, request := range c.bank.copyRequests() {

@@ -53,6 +53,9 @@ func TestDataOfEarlierReleasesOpensWhole(t *testing.T) {
 			runCheck("data_directories", verifyUpgrade)
 			runCheck("interrupted_upgrade", verifyInterruptedUpgrade)
 			runCheck("backup", verifyRestore)
+			if formatVersion >= 5 {
+				runCheck("archive", verifyArchiveRestore)
+			}
 		})
 	}
 }
@@ -106,6 +109,12 @@ func verifyInterruptedUpgrade(w *workspace, recorded *recording, installed insta
 		batchSize = groupCount // The restart is rolling.
 	}
 	c.replaceExecutable(installed.present, activeNodes, batchSize)
+	if recorded.FormatVersion >= stagesCase.minFormatVersion { // The bridge has loaded their rows from the disk.
+		index := slices.IndexFunc(releaseCases, func(testCase releaseCase) bool { return testCase.name == stagesCase.name })
+		for distance := range groupCount {
+			stagesCase.setup(c.newCaseRun(index, distance))
+		}
+	}
 	for lineCount := 1; c.interruptUpgrade(lineCount, activeNodes) && c.abortUpgrade(); lineCount++ {
 		background.waitForProgress()
 	}
@@ -205,10 +214,14 @@ func (c *scriptCluster) interruptUpgrade(lineCount int, ids []platform.NodeID) b
 	return true
 }
 
-// verifyRestore books the requests that the source has sent with their real replies.
 func verifyRestore(w *workspace, recorded *recording, installed installation) {
 	w.runReprise("backup", "verify", recorded.getPath(backupName))
-	w.runReprise("restore", "dev", recorded.getPath(backupName), "--data-dir", clusterName)
+	w.finishRestore(recorded.getPath(backupName), recorded, installed)
+}
+
+// finishRestore books the requests that the source has sent with their real replies.
+func (w *workspace) finishRestore(source string, recorded *recording, installed installation) {
+	w.runReprise("restore", "dev", source, "--data-dir", clusterName)
 	c := w.startScriptCluster(installed.present, recorded, w.startBank(bankRefusing, recorded.Requests), recorded.BackupTimestamps)
 	c.isRestored = true
 	c.finishTransactions()

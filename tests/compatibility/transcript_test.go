@@ -233,6 +233,9 @@ func removeNewerFields(w *workspace, results []*programpb.TaskResult, formatVers
 	for _, result := range results {
 		step := decodeStep(w, result)
 		step.ForbidsAbort = step.ForbidsAbort && formatVersion >= 5
+		if formatVersion < 6 {
+			step.IsProgramError = nil
+		}
 		if formatVersion < 4 {
 			step.HasFetchIds = false
 			for _, operation := range step.Operations {

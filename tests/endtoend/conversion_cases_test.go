@@ -33,12 +33,12 @@ func TestConversionWithoutAMajorityHashKeepsServing(t *testing.T) {
 	h.startTransaction("before", "access", orderAccess{Key: "key", Length: 10})
 	h.requireResult("before", 0)
 	setPrefix := h.restartWithConverterPrefix()
-	setPrefix(`printProcessID() { "$@" >/dev/null && printf '%016x\n' $$; }; printProcessID`)
-	h.requireCommand(false, "the results differ", "cluster", "upgrade", "--to=5")
+	setPrefix(`printProcessID() { "$@" >/dev/null && printf 'f006%012x\n' $$; }; printProcessID`)
+	h.requireCommand(false, "the results differ", "cluster", "upgrade", "--to=6")
 	h.startTransaction("aborted", "access", orderAccess{Key: "key", Length: 20})
 	h.requireResult("aborted", 10)
 	setPrefix("")
-	h.requireCommand(true, "Format version 5 is active", "cluster", "upgrade", "--to=5")
+	h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
 	h.startTransaction("converted", "access", orderAccess{Key: "key"})
 	h.requireResult("converted", 20)
 }
@@ -52,7 +52,7 @@ func TestMessageOfTheFirstReleasePrecedesEveryWaitAfterTheConversion(t *testing.
 	}
 	sendProof("earlier")
 	h.restartAllNodes()
-	h.requireCommand(true, "Format version 5 is active", "cluster", "upgrade", "--to=5")
+	h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
 	sendProof("later")
 	h.startTransaction("polls", "receive", map[string]any{"Keys": []string{"key", "key", "key"}, "Timeout": time.Microsecond})
 	h.requireResult("polls", "earlier,later,timeout")
@@ -93,7 +93,7 @@ func TestDrainedRequestOfAnEarlierReleaseKeepsItsReply(t *testing.T) {
 			h.waitUntil("the reply is logged", func() bool { return !isListed() })
 
 			h.restartAllNodes()
-			h.requireCommand(true, "Format version 5 is active", "cluster", "upgrade", "--to=5")
+			h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
 			h.requireCommand(true, "", "deployment", "resume", deployments[0].Id)
 			h.requireResult("payment", true)
 			if count := requestCount.Load(); count != 1 {

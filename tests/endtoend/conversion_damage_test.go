@@ -45,7 +45,7 @@ func TestConversionHoldsReadersOfLostValues(t *testing.T) {
 	h.waitUntil("the bridge refuses its peers", func() bool { return h.countLogText("runs the release of format version 3") > 0 })
 	h.restartAllNodes()
 	h.requireCommand(false, "paused for the upgrade", "cluster", "status")
-	h.requireCommand(true, "0 keys are quarantined, and 2 transactions are held", "cluster", "upgrade", "--to=5")
+	h.requireCommand(true, "0 keys are quarantined, and 2 transactions are held", "cluster", "upgrade", "--to=6")
 	h.requireCommand(true, strings.Repeat("x", 200), "tx", "read", "--map", "orders", "lost")
 }
 
@@ -65,7 +65,7 @@ func TestConversionOfDamagedSnapshotsGivesNoWrongValue(t *testing.T) {
 		}
 	}
 	h.restartAllNodes()
-	h.requireCommand(true, "keys are quarantined, and 0 transactions", "cluster", "upgrade", "--to=5")
+	h.requireCommand(true, "keys are quarantined, and 0 transactions", "cluster", "upgrade", "--to=6")
 	for index := range keyCount {
 		snapshot, err := h.client.Read(h.ctx, client.ReadKey{Map: "orders", Key: fmt.Sprint(index)})
 		if !errors.Is(err, client.ErrDataLoss) && (err != nil || len(snapshot.Values[0].Value) < 200) {

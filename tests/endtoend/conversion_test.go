@@ -23,18 +23,23 @@ type conversionHarness struct {
 	*harness
 	programs               *programCluster
 	linkPath, previousPath string
+	bridge                 buildinfo.Bridge
 }
 
-var buildBridgeOnce sync.Once
+var bridgeBuilds = map[buildinfo.Bridge]*sync.Once{buildinfo.Bridge4: {}, buildinfo.Bridge5: {}}
 
-func buildBridge(t *testing.T) {
-	buildBridgeOnce.Do(func() { testkit.RequireNoError(t, previousrelease.BuildBridge(t.Context(), binaryDirectory)) })
+func buildBridge(t *testing.T, bridge buildinfo.Bridge) {
+	bridgeBuilds[bridge].Do(func() { testkit.RequireNoError(t, previousrelease.BuildBridge(t.Context(), bridge, binaryDirectory)) })
 }
 
 func startEarlierCluster(t *testing.T, release previousrelease.Release, config localcluster.Config, program string) conversionHarness {
-	buildBridge(t)
 	directory := t.TempDir()
 	h := conversionHarness{linkPath: filepath.Join(directory, "reprise"), previousPath: filepath.Join(directory, "previous")}
+	h.bridge = buildinfo.Bridge4
+	if release == previousrelease.Version5 {
+		h.bridge = buildinfo.Bridge5
+	}
+	buildBridge(t, h.bridge)
 	programPath := filepath.Join(directory, program)
 	testkit.RequireNoError(t, release.Build(t.Context(), h.previousPath, "cmd/reprise"))
 	testkit.RequireNoError(t, release.Build(t.Context(), programPath, "tests/endtoend/testdata/"+program))
@@ -45,9 +50,13 @@ func startEarlierCluster(t *testing.T, release previousrelease.Release, config l
 	h.requireNoError(err)
 	_, err = h.client.Deploy(h.ctx, executable)
 	h.requireNoError(err)
-	h.requireNoError(os.Remove(h.linkPath))
-	h.requireNoError(os.Symlink(filepath.Join(binaryDirectory, "reprise"), h.linkPath))
+	h.linkExecutable(getNodeExecutable())
 	return h
+}
+
+func (h conversionHarness) linkExecutable(path string) {
+	h.requireNoError(os.Remove(h.linkPath))
+	h.requireNoError(os.Symlink(path, h.linkPath))
 }
 
 // restartWithConverterPrefix runs the bridge on every node. setPrefix takes shell text that precedes the command of later converters.
@@ -60,10 +69,10 @@ executable=%q
 read -r prefix <%q
 eval "$prefix"' "$executable" "$@"'
 `
-	const launcherFormat = "#!/bin/sh\nexport REPRISE_SUCCESSOR=%q\nexec %q \"$@\"\n"
+	const launcherFormat = "#!/bin/sh\nexport %s=%q\nexec %q \"$@\"\n"
 	h.requireNoError(os.WriteFile(successorPath, fmt.Appendf(nil, successorFormat, filepath.Join(binaryDirectory, "reprise"), prefixPath), 0o700))
 	h.requireNoError(os.Remove(h.linkPath))
-	h.requireNoError(os.WriteFile(h.linkPath, fmt.Appendf(nil, launcherFormat, successorPath, filepath.Join(binaryDirectory, buildinfo.BridgeName)), 0o700))
+	h.requireNoError(os.WriteFile(h.linkPath, fmt.Appendf(nil, launcherFormat, h.bridge.SuccessorVariable, successorPath, filepath.Join(binaryDirectory, h.bridge.Name)), 0o700))
 	h.restartAllNodes()
 	return func(prefix string) { h.requireNoError(os.WriteFile(prefixPath, []byte(prefix+"\n"), 0o600)) }
 }
@@ -71,7 +80,7 @@ eval "$prefix"' "$executable" "$@"'
 // killUpgradeAt kills the command once it has reported step.
 func (h conversionHarness) killUpgradeAt(step string) {
 	h.Helper()
-	command := exec.CommandContext(h.ctx, h.linkPath, "cluster", "upgrade", "--to=5", "--address="+h.cluster.GetClientAddresses()[0])
+	command := exec.CommandContext(h.ctx, h.linkPath, "cluster", "upgrade", "--to=6", "--address="+h.cluster.GetClientAddresses()[0])
 	progress, err := command.StderrPipe()
 	h.requireNoError(err)
 	h.requireNoError(command.Start())
@@ -104,13 +113,13 @@ func TestConversionUnderLoadSurvivesAbortAndAbsentNodes(t *testing.T) {
 	config.Endpoints[settlement.FuelPriceEndpoint] = feed
 	h := startEarlierCluster(t, previousrelease.Version4, config, "program")
 	load := startContractLoad(h.harness)
-	h.requireCommand(false, "runs an earlier release", "cluster", "upgrade", "--to=5")
+	h.requireCommand(false, "runs an earlier release", "cluster", "upgrade", "--to=6")
 
 	absent, erased := platform.NodeID{Group: 1, Slot: 4}, platform.NodeID{Group: 0, Slot: 3}
 	h.requireNoError(h.cluster.Kill(absent))
 	withoutBridge := filepath.Join(t.TempDir(), "reprise")
 	h.requireNoError(os.Link(filepath.Join(binaryDirectory, "reprise"), withoutBridge))
-	h.requireNodeRefusal(withoutBridge, absent, "go install "+buildinfo.BridgePackage)
+	h.requireNodeRefusal(withoutBridge, absent, "go install "+h.bridge.GetPackagePath())
 	for slot := platform.GroupSize - 1; slot >= 0; slot-- {
 		for group := range config.GroupCount {
 			h.requireNoError(h.cluster.Restart(platform.NodeID{Group: group, Slot: slot}))
@@ -121,7 +130,7 @@ func TestConversionUnderLoadSurvivesAbortAndAbsentNodes(t *testing.T) {
 	h.requireNoError(h.cluster.Restart(erased))
 	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
 
-	h.requireCommand(false, "no value of read_only", "cluster", "upgrade", "--to=5")
+	h.requireCommand(false, "no value of read_only", "cluster", "upgrade", "--to=6")
 	feed.ReadOnly = new(true)
 	h.cluster.GetTopology().Endpoints[settlement.FuelPriceEndpoint] = feed
 	h.requireNoError(h.cluster.GetTopology().Save(h.cluster.GetTopologyPath()))
@@ -136,7 +145,7 @@ func TestConversionUnderLoadSurvivesAbortAndAbsentNodes(t *testing.T) {
 	load.waitForCommits(100)
 	h.killUpgradeAt("Converting")
 	h.requireNoError(h.cluster.Restart(erased))
-	h.requireCommand(true, "Format version 5 is active", "cluster", "upgrade", "--to=5")
+	h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
 	h.requireCommand(false, "is committed", "cluster", "upgrade", "--abort")
 	load.waitForCommits(100)
 

@@ -36,12 +36,12 @@ func TestConversionLosesNothingAfterAFailedWrite(t *testing.T) {
 			h.requireOutcome(key, "")
 		}
 		setPrefix("ulimit -f " + limit + ";")
-		h.requireCommand(false, "file too large", "cluster", "upgrade", "--to=5", "--timeout=30s")
+		h.requireCommand(false, "file too large", "cluster", "upgrade", "--to=6", "--timeout=30s")
 	}
 	h.requireCommand(true, "serves format version 4", "cluster", "upgrade", "--abort")
 	failing := platform.NodeID{Slot: 4}
 	setPrefix(fmt.Sprintf(`case "$2" in %q/*) ulimit -f 0;; esac;`, h.cluster.GetPaths(failing).DataDirectory))
-	h.requireCommand(true, "Format version 5 is active", "cluster", "upgrade", "--to=5")
+	h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
 	h.waitUntil("the failing node rebuilds itself", func() bool { return h.countLogText("upgraded without this node") > 0 })
 	h.requireNoError(h.cluster.WaitUntilCaughtUp(h.ctx, failing, true))
 	for _, key := range keys {

@@ -96,7 +96,7 @@ func TestLostValuesOfFormat3GiveNoWrongResult(t *testing.T) {
 	h.requireNoError(h.cluster.Recover())
 	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
 	h.requireCommand(false, "paused for the upgrade", "cluster", "status")
-	h.requireCommand(true, "1 keys are quarantined, and 4 transactions are held", "cluster", "upgrade", "--to=5")
+	h.requireCommand(true, "1 keys are quarantined, and 4 transactions are held", "cluster", "upgrade", "--to=6")
 	h.requireQuarantine(slices.Concat(snapshotReaders, logReaders, []string{"in-snapshot"})...)
 	h.requireCommand(false, "reprise quarantine list", "cluster", "status")
 	h.requireCommand(true, "Quarantined: 5", "quarantine", "list")
@@ -144,7 +144,7 @@ func TestNoListingShowsAQuarantinedCounter(t *testing.T) {
 	h.startTransaction("earlier", settlement.SettleProgram, contract)
 	h.waitForWaitDescription("earlier", "proofs")
 	h.restartWithConverterPrefix()(fmt.Sprintf("%q accounts damaged |", filterPath))
-	h.requireCommand(true, "Format version 5 is active", "cluster", "upgrade", "--to=5")
+	h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
 
 	const refusal = `accounts["damaged"] is quarantined`
 	h.requireCommand(false, refusal, "counter", "reserved", "accounts", "damaged")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 )
 
 func TestRepeatedProofPrecedesOverdueTimeouts(t *testing.T) {
@@ -16,7 +17,7 @@ func TestRepeatedProofPrecedesOverdueTimeouts(t *testing.T) {
 	})
 	t.Run("previous release", func(t *testing.T) {
 		t.Parallel()
-		buildBridge(t)
+		buildBridge(t, buildinfo.Bridge4)
 		node := buildPreviousPackage(t, "cmd/reprise", "-ldflags=-s "+previousBackdatingFlag)
 		program := buildPreviousPackage(t, "tests/endtoend/testdata/ordering")
 		startOrderingCluster(t, node, program).checkOverdueTimeouts(client.ErrAlreadyUsed)

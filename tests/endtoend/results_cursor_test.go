@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/admin/backup"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -72,7 +73,7 @@ func TestCursorOfAnotherHistoryIsRefused(t *testing.T) {
 
 func TestStaleCursorIsRefusedAfterTheRestoreOfAVersion2Backup(t *testing.T) {
 	t.Parallel()
-	buildBridge(t)
+	buildBridge(t, buildinfo.Bridge4)
 	config := localcluster.Config{Binary: buildPreviousRelease(t), Directory: t.TempDir()}
 	source, _ := startConfiguredCluster(t, config)
 	executable, err := os.ReadFile(buildPreviousPackage(t, "tests/endtoend/testdata/program"))

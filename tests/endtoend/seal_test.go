@@ -12,10 +12,25 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/admin/upgrade"
 	"github.com/gendry-freight/reprise/internal/format/exportfile"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
+
+func (h *harness) getUpgradeService(slot int) reprisev1connect.UpgradeServiceClient {
+	return reprisev1connect.NewUpgradeServiceClient(h.cluster.GetHTTPClient(), h.cluster.GetBaseURL(platform.NodeID{Slot: slot}))
+}
+
+// enterUpgradePhase changes only group 0.
+func (h *harness) enterUpgradePhase(attempt uint64, phase reprisev1.UpgradePhase) {
+	slot, request := 0, &reprisev1.AdvanceUpgradeRequest{Phase: phase, Attempt: attempt, TimeoutMicros: time.Minute.Microseconds()}
+	h.waitUntil(fmt.Sprint("the group has entered ", phase), func() bool {
+		slot++
+		status, err := h.getUpgradeService(slot%platform.GroupSize).AdvanceUpgrade(h.ctx, request)
+		return err == nil && status.Phase == phase
+	})
+}
 
 // The successor converts with the present importer, and records that it has replaced a node.
 func TestReleaseIsABridgeToTheNextFormat(t *testing.T) {
@@ -24,7 +39,7 @@ func TestReleaseIsABridgeToTheNextFormat(t *testing.T) {
 	script := fmt.Sprintf("#!/bin/sh\n[ $1 = node ] || exec %q \"$@\"\ntouch \"$0-$$\"\nexec sleep 600\n", executable)
 	testkit.RequireNoError(t, os.WriteFile(successor, []byte(script), 0o700))
 	config := startCountedFeed(t).newConfig(1)
-	config.Environment = []string{"REPRISE_FORMAT5_SUCCESSOR=" + successor}
+	config.Environment = []string{"REPRISE_FORMAT6_SUCCESSOR=" + successor}
 	h := startCluster(t, config)
 	load := startContractLoad(h)
 	load.waitForCommits(100)
@@ -44,25 +59,14 @@ func TestReleaseIsABridgeToTheNextFormat(t *testing.T) {
 		t.Errorf("the export has %d values, expected at least %d", valueCount, loadAccountCount)
 	}
 
-	getService := func(slot int) reprisev1connect.UpgradeServiceClient {
-		return reprisev1connect.NewUpgradeServiceClient(h.cluster.GetHTTPClient(), h.cluster.GetBaseURL(platform.NodeID{Slot: slot}))
-	}
-	enterPhase := func(attempt uint64, phase reprisev1.UpgradePhase) {
-		slot, request := 0, &reprisev1.AdvanceUpgradeRequest{Phase: phase, Attempt: attempt, TimeoutMicros: time.Minute.Microseconds()}
-		h.waitUntil(fmt.Sprint("the group has entered ", phase), func() bool {
-			slot++
-			status, err := getService(slot%platform.GroupSize).AdvanceUpgrade(h.ctx, request)
-			return err == nil && status.Phase == phase
-		})
-	}
 	sealAndConvert := func(attempt uint64) {
-		enterPhase(attempt, reprisev1.UpgradePhase_UPGRADE_PHASE_DRAINING)
-		enterPhase(attempt, reprisev1.UpgradePhase_UPGRADE_PHASE_SEALED)
+		h.enterUpgradePhase(attempt, reprisev1.UpgradePhase_UPGRADE_PHASE_DRAINING)
+		h.enterUpgradePhase(attempt, reprisev1.UpgradePhase_UPGRADE_PHASE_SEALED)
 		hashes := map[uint64]bool{}
 		for slot := range platform.GroupSize {
 			var status *reprisev1.UpgradeStatus
 			h.waitUntil("the node has converted", func() bool {
-				status, _ = getService(slot).GetUpgradeStatus(h.ctx, &reprisev1.GetUpgradeStatusRequest{})
+				status, _ = h.getUpgradeService(slot).GetUpgradeStatus(h.ctx, &reprisev1.GetUpgradeStatusRequest{})
 				return status.GetConvertedHash() != 0 || status.GetFailure() != ""
 			})
 			hashes[status.ConvertedHash] = true
@@ -72,7 +76,7 @@ func TestReleaseIsABridgeToTheNextFormat(t *testing.T) {
 		}
 	}
 	sealAndConvert(1)
-	enterPhase(1, reprisev1.UpgradePhase_UPGRADE_PHASE_SERVING)
+	h.enterUpgradePhase(1, reprisev1.UpgradePhase_UPGRADE_PHASE_SERVING)
 	load.waitForCommits(100)
 	load.stopLoad()
 
@@ -80,7 +84,9 @@ func TestReleaseIsABridgeToTheNextFormat(t *testing.T) {
 	slot := 0
 	h.waitUntil("the successor has replaced every node", func() bool {
 		slot++
-		_, _ = getService(slot%platform.GroupSize).AdvanceUpgrade(h.ctx, &reprisev1.AdvanceUpgradeRequest{Phase: reprisev1.UpgradePhase_UPGRADE_PHASE_COMMITTED, Attempt: 2})
+		_, _ = h.getUpgradeService(slot%platform.GroupSize).AdvanceUpgrade(h.ctx, &reprisev1.AdvanceUpgradeRequest{
+			Phase: reprisev1.UpgradePhase_UPGRADE_PHASE_COMMITTED, Attempt: 2, ConvertedHashes: []uint64{formatversion.TagConvertedHash(0, formatversion.Latest+1)},
+		})
 		paths, _ := filepath.Glob(successor + "-*")
 		return len(paths) == platform.GroupSize
 	})

@@ -52,7 +52,7 @@ func createRepository(t *testing.T) string {
 		git -c user.name=Test -c user.email=test@example.com commit --quiet --message=Release
 		git tag "$VERSION"
 		git reset --quiet --hard
-		git fetch --quiet "$SOURCE" ` + buildinfo.BridgeCommit + `:refs/heads/bridge`)
+		git fetch --quiet "$SOURCE" ` + buildinfo.Bridge4.Commit + `:refs/heads/bridge4 ` + buildinfo.Bridge5.Commit + `:refs/heads/bridge5`)
 	return directory
 }
 

@@ -24,14 +24,17 @@ func (s *shell) requireWorkingInstallation() {
 			s.runScript(name + " " + argument + "\n# " + name + " version " + releaseVersion + " go... linux/" + runtime.GOARCH)
 		}
 	}
-	s.runScript(buildinfo.BridgeName + " export-backup --help\n# Write the state of each group")
+	for _, bridge := range buildinfo.Bridges {
+		s.runScript(bridge.Name + " export-backup --help\n# Write the state of each group")
+	}
 	// The demo exits with 0 only if its check passes.
 	s.runSections(installationPage, "Checking the installation")
 }
 
 func TestInstallationFromGitRunsTheDemoAndTheTutorial(t *testing.T) {
 	skipWithoutCommands(t, "git", "curl")
-	s := startShell(t, t.TempDir(), append(getPrivateModuleEnvironment(t), "REPOSITORY=file://"+createRepository(t), "BRIDGE_COMMIT="+buildinfo.BridgeCommit)...)
+	s := startShell(t, t.TempDir(), append(getPrivateModuleEnvironment(t), "REPOSITORY=file://"+createRepository(t),
+		"FORMAT4_COMMIT="+buildinfo.Bridge4.Commit, "FORMAT5_COMMIT="+buildinfo.Bridge5.Commit)...)
 	s.runSections(installationPage, "From a git repository")
 	s.requireWorkingInstallation()
 
@@ -71,7 +74,7 @@ func TestReleaseArchives(t *testing.T) {
 					if [ -e "../$path" ]; then diff -r "../$path" "$TARGET/$path"; fi
 				done
 				test -s "$TARGET/licenses/go.etcd.io/raft/v3/LICENSE"`)
-			for _, name := range []string{"reprise", "freight", buildinfo.BridgeName} {
+			for _, name := range []string{"reprise", "freight", buildinfo.Bridge4.Name, buildinfo.Bridge5.Name} {
 				executable, err := elf.Open(filepath.Join(directory, "bin", name))
 				testkit.RequireNoError(t, err)
 				if interpreter := executable.Section(".interp"); executable.Machine != expectedMachine || interpreter != nil {

@@ -115,7 +115,7 @@ func upgradeCluster(j *injector) {
 		if err := j.waitForRecovery(context.Background()); err != nil {
 			return err
 		}
-		return errors.Join(j.cluster.ReloadReadOnly(true), j.cluster.Operator.RunCommand("cluster", "upgrade", "--to", "5"), j.cluster.ReloadReadOnly(false))
+		return errors.Join(j.cluster.ReloadReadOnly(true), j.cluster.Operator.RunCommand("cluster", "upgrade", "--to", "6"), j.cluster.ReloadReadOnly(false))
 	})
 	// The outage is no maintenance without aborts: the starts that it has delayed then contend for the same locks.
 	time.Sleep(faultDuration)

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 	"github.com/gendry-freight/reprise/tests/promisecheck/cluster"
 	"github.com/gendry-freight/reprise/tests/promisecheck/feed"
@@ -107,7 +108,7 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 			return nil, err
 		}
 		if hasUpgrade {
-			if err := previousrelease.BuildBridge(ctx, options.directory); err != nil {
+			if err := previousrelease.BuildBridge(ctx, buildinfo.Bridge4, options.directory); err != nil {
 				return nil, err
 			}
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
@@ -121,6 +122,9 @@ func (s *ArchiveSource) replayToCut(
 	ctx context.Context, source archive.Group, snapshot *archive.Snapshot, workingDirectory string,
 	addBlock func([]byte), use func(*replica.LogReplay) error,
 ) (err error) {
+	if snapshot.FormatVersion != formatversion.Latest {
+		return s.importCut(ctx, source.Number, workingDirectory, addBlock, use)
+	}
 	snapshotDirectory, selection := filepath.Join(workingDirectory, "snapshot"), s.plan.Cut.Groups[source.Number]
 	if err := s.downloadSnapshot(source, snapshot, snapshotDirectory); err != nil {
 		return err

@@ -14,6 +14,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica"
 )
 
+const exportDirectoryName = "export"
+
+// exportedRows is a directory with the output of a bridge.
+type exportedRows string
+
 // exportEarlierFormat returns s if the backup has the present format. Otherwise the bridge exports it to a subdirectory of
 // workingDirectory, and the result reads the states from there.
 func (s *Source) exportEarlierFormat(ctx context.Context, workingDirectory string) (*Source, error) {
@@ -21,27 +26,27 @@ func (s *Source) exportEarlierFormat(ctx context.Context, workingDirectory strin
 		return s, nil
 	}
 	exported, diagnostics := *s, s.Diagnostics
-	exported.exportDirectory = filepath.Join(workingDirectory, "export")
+	exported.exportDirectory = filepath.Join(workingDirectory, exportDirectoryName)
 	if diagnostics == nil {
 		diagnostics = io.Discard
 	}
 	if err := os.Mkdir(exported.exportDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	return &exported, upgrade.ExportBackup(ctx, s.directory, exported.exportDirectory, diagnostics)
+	return &exported, upgrade.ExportBackup(ctx, s.Groups[0].FormatVersion, s.directory, exported.exportDirectory, diagnostics)
 }
 
-func (s *Source) readRows(group int, read func(rows io.Reader) error) error {
-	file, err := os.Open(upgrade.GetRowsPath(s.exportDirectory, group))
+func (r exportedRows) readRows(group int, read func(rows io.Reader) error) error {
+	file, err := os.Open(upgrade.GetRowsPath(string(r), group))
 	if err != nil {
 		return err
 	}
 	return errors.Join(read(file), file.Close())
 }
 
-// readExportedHistory visits the blocks that the bridge has written while it delivered the chunks in flight.
-func (s *Source) readExportedHistory(group int, visit func([]byte) error) error {
-	return s.readRows(group, func(rows io.Reader) error {
+// readHistory visits the blocks that the bridge has written while it replayed a log, and delivered the chunks in flight.
+func (r exportedRows) readHistory(group int, visit func([]byte) error) error {
+	return r.readRows(group, func(rows io.Reader) error {
 		return exportfile.ReadBatches(rows, func(batch *exportpb.Batch) error {
 			for _, block := range batch.HistoryBlocks {
 				if err := visit(block); err != nil {
@@ -53,9 +58,9 @@ func (s *Source) readExportedHistory(group int, visit func([]byte) error) error 
 	})
 }
 
-func (s *Source) importState(config replica.Config, stateDirectory string) error {
-	config.ClusterID = s.ClusterID
-	return s.readRows(config.Self.Group, func(rows io.Reader) error {
+func (r exportedRows) importState(config replica.Config, clusterID, stateDirectory string) error {
+	config.ClusterID = clusterID
+	return r.readRows(config.Self.Group, func(rows io.Reader) error {
 		_, err := replica.ImportState(config, exportfile.BindSource(rows), stateDirectory, false)
 		return err
 	})

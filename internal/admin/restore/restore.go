@@ -243,7 +243,7 @@ func (s *Source) readHistory(ctx context.Context, group int, visit func([]byte) 
 		if err := part.ReadHistory(content, visit); err != nil || s.exportDirectory == "" {
 			return err
 		}
-		return s.readExportedHistory(group, visit)
+		return exportedRows(s.exportDirectory).readHistory(group, visit)
 	})
 }
 
@@ -261,7 +261,7 @@ func (s *Source) loadState(ctx context.Context, group int, stateDirectory, worki
 	if s.exportDirectory == "" {
 		err = s.extractFiles(ctx, backup.GetGroupDirectory(s.directory, group), part.StateFiles, stateDirectory)
 	} else {
-		err = s.importState(config, stateDirectory)
+		err = exportedRows(s.exportDirectory).importState(config, s.ClusterID, stateDirectory)
 	}
 	if err != nil {
 		return err

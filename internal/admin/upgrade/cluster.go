@@ -10,6 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
@@ -84,7 +85,7 @@ func (c *Cluster) runAttempt(ctx context.Context) error {
 	if latest.Phase == phaseSealed {
 		c.attempt = latest.Attempt
 	} else {
-		if err := c.checkDiskSpace(ctx); err != nil {
+		if err := cmp.Or(c.checkDiskSpace(ctx), c.checkAddresses(ctx)); err != nil {
 			return err
 		}
 		c.attempt = latest.Attempt + 1
@@ -211,7 +212,7 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 		for {
 			// No group has sealed attempt 0, so a bridge ignores the request.
 			status, err := c.advanceGroup(ctx, group, &reprisev1.AdvanceUpgradeRequest{Phase: phaseCommitted})
-			if err != nil || status.ActiveFormatVersion > bridgeFormatVersion {
+			if err != nil || status.ActiveFormatVersion >= formatversion.Latest {
 				return err
 			}
 			contexttime.Sleep(ctx, pollInterval)
@@ -248,7 +249,7 @@ func (c *Cluster) abortAttempt(ctx context.Context) error {
 	case slices.ContainsFunc(groups, (*reprisev1.UpgradeStatus).GetIsHeld):
 		c.reportProgress("Aborted the upgrade. The cluster stays paused, because its data may be damaged.")
 	default:
-		c.reportProgress("Aborted the upgrade. The cluster serves format version %d.", bridgeFormatVersion)
+		c.reportProgress("Aborted the upgrade. The cluster serves format version %d.", groups[0].ActiveFormatVersion)
 	}
 	return nil
 }

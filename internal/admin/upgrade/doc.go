@@ -1,6 +1,7 @@
 // Package upgrade moves a cluster or a backup of an earlier format version to the present one.
 //
-// The bridge is the last release of format version 4 with an exporter. Nodes run it until an upgrade is committed.
+// A bridge is the last release of format version 4 or 5 with an exporter. Nodes run it until an upgrade is committed. Both
+// lead directly to the present version.
 //
 // An attempt drains all groups, seals them, waits until their replicas have converted the sealed states, and commits.
 // The log of group 0 alone decides between the commit and the end of an attempt, and all nodes follow it. Group 0 is
@@ -11,13 +12,13 @@
 //
 // Each item has a step, and then what happens if the command dies in it.
 //
-//   - Wait: A majority of every group reaches version 4, and converts any history of the first release. No answering node
-//     may run an earlier release; The cluster serves.
+//   - Wait: A majority of every group reaches the bridge's version, and converts any history of the first release. No
+//     answering node may run an earlier release, lack disk space, or have another client address for a peer; The cluster serves.
 //   - Pause: Writes get unavailable, which clients retry. No step, timer or request starts. Requests in flight, commits
 //     and messages between groups finish within --drain-timeout (30 s); The cluster serves again after 10 s.
 //   - Convert: Each group logs a seal. Every replica exports its state as rows and builds a snapshot from them. A majority
-//     of each group must get the same hash; The cluster stays paused until --to 5 or --abort.
-//   - Commit: Group 0 logs the commit. Each node activates its snapshot, and continues as version 5. From here on, only a
+//     of each group must get the same hash; The cluster stays paused until --to 6 or --abort.
+//   - Commit: Group 0 logs the commit. Each node activates its snapshot, and continues as version 6. From here on, only a
 //     backup leads back; The nodes finish by themselves.
 //
 // # Lost map values

@@ -12,16 +12,15 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
-const (
-	bridgeFormatVersion = 4
-	nodeTimeout         = time.Second
-)
+const nodeTimeout = time.Second
 
 var errAborted = reprisev1.NewError(rpc.FailedPrecondition, "another command has aborted or replaced this upgrade")
 
@@ -29,11 +28,37 @@ var errAborted = reprisev1.NewError(rpc.FailedPrecondition, "another command has
 type nodeStatuses [][platform.GroupSize]*reprisev1.UpgradeStatus
 
 func isBridge(status *reprisev1.UpgradeStatus) bool {
-	return status.GetMaxFormatVersion() == bridgeFormatVersion
+	return status != nil && status.MaxFormatVersion < formatversion.Latest
 }
 
 func isCommitted(status *reprisev1.UpgradeStatus) bool {
-	return status.GetPhase() == phaseCommitted || status.GetCommit() != nil || status.GetActiveFormatVersion() > bridgeFormatVersion
+	return status.GetPhase() == phaseCommitted || status.GetActiveFormatVersion() >= formatversion.Latest ||
+		formatversion.GetConvertedVersion(status.GetCommit().GetConvertedHashes()...) >= formatversion.Latest
+}
+
+// getNodeID returns the node with index in the order of groups and slots.
+func getNodeID(index int) platform.NodeID {
+	return platform.NodeID{Group: index / platform.GroupSize, Slot: index % platform.GroupSize}
+}
+
+func newEarlierReleaseError(id platform.NodeID) error {
+	return reprisev1.NewError(rpc.FailedPrecondition, "node %v runs an earlier release; restart it with this one", id)
+}
+
+// removeOutdatedBridges removes the nodes that have missed an earlier upgrade, whose attempts are unrelated to this one.
+func (n nodeStatuses) removeOutdatedBridges() {
+	if !n.containsStatus(func(s *reprisev1.UpgradeStatus) bool {
+		return s.GetActiveFormatVersion() == buildinfo.Bridge5.FormatVersion
+	}) {
+		return
+	}
+	for group := range n {
+		for slot, status := range n[group] {
+			if status.GetMaxFormatVersion() < buildinfo.Bridge5.FormatVersion {
+				n[group][slot] = nil
+			}
+		}
+	}
 }
 
 func (n nodeStatuses) containsStatus(matches func(*reprisev1.UpgradeStatus) bool) bool {
@@ -73,14 +98,19 @@ func (c *Cluster) queryNodes(ctx context.Context) (nodeStatuses, error) {
 	var calls sync.WaitGroup
 	for index := range failures {
 		calls.Go(func() {
-			id := platform.NodeID{Group: index / platform.GroupSize, Slot: index % platform.GroupSize}
+			id := getNodeID(index)
 			status, err := routing.GetNodeClient(c.Router, id, reprisev1connect.NewUpgradeServiceClient).
 				GetUpgradeStatus(ctx, &reprisev1.GetUpgradeStatusRequest{})
 			nodes[id.Group][id.Slot] = status
+			if hash := status.GetConvertedHash(); hash != 0 && formatversion.GetConvertedVersion(hash) < formatversion.Latest ||
+				status.GetMaxFormatVersion() == buildinfo.Bridge5.FormatVersion && !status.IsHistoryConverted {
+				// An earlier release has started the bridge, or the node runs the bridge's release without a successor.
+				failures[index] = newEarlierReleaseError(id)
+			}
 			switch connect.CodeOf(err) {
 			case connect.CodeUnimplemented, connect.CodeNotFound:
 				if !hasGateway { // A bridge gives the same answer to a call that it should relay.
-					failures[index] = reprisev1.NewError(rpc.FailedPrecondition, "node %v runs an earlier release; restart it with this one", id)
+					failures[index] = newEarlierReleaseError(id)
 				}
 			case connect.CodeUnauthenticated, connect.CodePermissionDenied:
 				failures[index] = rpc.DecodeError(err)
@@ -88,6 +118,7 @@ func (c *Cluster) queryNodes(ctx context.Context) (nodeStatuses, error) {
 		})
 	}
 	calls.Wait()
+	nodes.removeOutdatedBridges()
 	return nodes, cmp.Or(failures...)
 }
 
@@ -132,7 +163,7 @@ func (n nodeStatuses) describePreparation(reportsFailures bool) (awaited string,
 					id, status.EndpointsWithoutReadOnly)
 			case status.GetFailure() != "":
 				failure = reprisev1.NewError(rpc.FailedPrecondition, "node %v cannot be upgraded: %s", id, status.Failure)
-			case status.GetActiveFormatVersion() != bridgeFormatVersion:
+			case !isBridge(status) || status.ActiveFormatVersion != status.MaxFormatVersion:
 			case !status.IsHistoryConverted:
 				awaited = cmp.Or(awaited, "the conversion of the history")
 				fallthrough
@@ -146,7 +177,7 @@ func (n nodeStatuses) describePreparation(reportsFailures bool) (awaited string,
 		if failure != nil && reportsFailures {
 			return "", failure
 		}
-		awaited = cmp.Or(awaited, fmt.Sprintf("a majority of group %d at format version %d", group, bridgeFormatVersion))
+		awaited = cmp.Or(awaited, fmt.Sprintf("a majority of group %d at the bridge's format version", group))
 	}
 	if n.containsStatus((*reprisev1.UpgradeStatus).GetIsHeld) && !n.containsStatus((*reprisev1.UpgradeStatus).GetHasSuspectKeys) {
 		awaited = cmp.Or(awaited, "the check for damaged data")

@@ -1,9 +1,32 @@
 package buildinfo
 
-// The bridge is the executable that opens data of format versions 2 to 4. See docs/upgrade.md.
-const (
-	BridgeName    = "reprise-format4"
-	BridgePackage = "github.com/gendry-freight/reprise/cmd/" + BridgeName
-	// BridgeCommit is the ancestor of this source tree that has BridgePackage.
-	BridgeCommit = "9ddd894c3c969d955a291a56c0cda4d0b89bceb1"
+// Bridge is an earlier release with an exporter. It opens the data of earlier format versions. See docs/upgrade.md.
+type Bridge struct {
+	// FormatVersion is the highest version that the bridge opens.
+	FormatVersion uint32
+	Name          string
+	// Commit is the ancestor of this source tree that has the bridge's package.
+	Commit string
+	// SuccessorVariable names the executable that the bridge runs for the conversion, and that replaces it after the commit.
+	SuccessorVariable string
+}
+
+var (
+	// Bridge4 opens the format versions 2 to 4.
+	Bridge4 = Bridge{4, "reprise-format4", "9ddd894c3c969d955a291a56c0cda4d0b89bceb1", "REPRISE_SUCCESSOR"}
+	// Bridge5 opens format version 5.
+	Bridge5 = Bridge{5, "reprise-format5", "b60ce0af6a86d69042fe356f1751f9b211aa38f2", "REPRISE_FORMAT5_SUCCESSOR"}
+	// Bridges has all of them.
+	Bridges = []Bridge{Bridge4, Bridge5}
 )
+
+// GetBridge returns the bridge for an earlier formatVersion.
+func GetBridge(formatVersion uint32) Bridge {
+	if formatVersion <= Bridge4.FormatVersion {
+		return Bridge4
+	}
+	return Bridge5
+}
+
+// GetPackagePath returns the import path of the bridge's main package.
+func (b Bridge) GetPackagePath() string { return "github.com/gendry-freight/reprise/cmd/" + b.Name }

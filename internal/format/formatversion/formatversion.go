@@ -8,7 +8,7 @@ import (
 )
 
 // Latest is the version that this source tree implements.
-const Latest = 5
+const Latest = 6
 
 // ErrUnsupportedFormat is matched by errors that mean that the running executable cannot use intact data.
 var ErrUnsupportedFormat = errors.New("stored data cannot be used by this node")

@@ -37,6 +37,12 @@ type Location struct {
 // IsURL reports whether text is meant as a URL, and not as a path.
 func IsURL(text string) bool { return strings.Contains(text, "://") }
 
+// RemoveWitness returns the URL of the archive's first store.
+func RemoveWitness(text string) string {
+	storeText, _, _ := strings.Cut(text, witnessSeparator)
+	return storeText
+}
+
 // Parse returns an error that does not quote text, in which a user may have put a secret.
 func Parse(text string) (parsed Archive, err error) {
 	storeText, witnessText, hasWitness := strings.Cut(text, witnessSeparator)

@@ -34,6 +34,8 @@ type Selection struct {
 	// Groups has no Point for a removed group.
 	Groups            []GroupSelection `json:"groups"`
 	InitialGroupCount int              `json:"initial_group_count"`
+	// FormatVersion is that of all points. Only a bridge can replay an earlier one.
+	FormatVersion uint32 `json:"format_version"`
 	// LossCause says why the source may have sent requests that the cut lacks. It is empty if the restore is exact.
 	LossCause string `json:"loss_cause,omitempty"`
 	// HasAllRequests is set if the source's archived log has every request that may have been sent after the cut.
@@ -169,6 +171,9 @@ func (s *Selection) findLossCause(scans []*timelineScan, target Target) error {
 			s.LossCause = cmp.Or(s.LossCause, scan.findLateEnd(target.StopTime))
 		}
 	}
+	if s.FormatVersion < formatversion.Latest { // No bridge lists orphans either.
+		s.LossCause = fmt.Sprintf("the cut has format version %d, whose archive cannot prove that it is complete", s.FormatVersion)
+	}
 	s.HasAllRequests = s.LossCause == ""
 	if hasOrphans && s.HasAllRequests {
 		s.LossCause = "the source has released requests with effects after the cut"
@@ -178,13 +183,16 @@ func (s *Selection) findLossCause(scans []*timelineScan, target Target) error {
 
 // selectObjects adds the group's part to selection.
 func (g *groupScan) selectObjects(point *Point, selection *Selection) error {
-	snapshot, err := g.FindSnapshot(func(candidate *Point) bool { return candidate.Index <= point.Index })
+	// A converted snapshot can have the index of the last point before the conversion.
+	snapshot, err := g.FindSnapshot(func(candidate *Point) bool {
+		return candidate.Index <= point.Index && candidate.ShardMapEpoch <= point.ShardMapEpoch
+	})
 	switch {
 	case err != nil:
 		return err
 	case snapshot == nil:
 		return fmt.Errorf("the archive's directory %s has no intact snapshot up to %s", g.getName(snapshotDirectory), FormatTime(point.Time))
-	case snapshot.FormatVersion != formatversion.Latest:
+	case snapshot.FormatVersion > formatversion.Latest:
 		return fmt.Errorf("the cut has format version %d; restore it with release %s", snapshot.FormatVersion, snapshot.Release)
 	}
 	lastSequence, err := g.searchSegments(g.firstSequence, g.lastSequence, func(h *Header) bool { return h.LastIndex >= point.Index })
@@ -193,7 +201,8 @@ func (g *groupScan) selectObjects(point *Point, selection *Selection) error {
 	}
 	firstSequence, err := g.checkObjects(snapshot, g.firstSequence, lastSequence)
 	selection.Groups = append(selection.Groups, GroupSelection{Point: point, SnapshotNumber: snapshot.Number, FirstSequence: firstSequence, LastSequence: lastSequence})
-	selection.URL, selection.InitialGroupCount = g.tail.Url, int(snapshot.InitialGroupCount)
+	selection.URL, selection.FormatVersion = g.tail.Url, snapshot.FormatVersion
+	selection.InitialGroupCount = cmp.Or(int(snapshot.InitialGroupCount), len(point.Streams)) // Format version 5 cannot resize.
 	selection.ResultRetention = max(selection.ResultRetention, snapshot.ResultRetention)
 	return err
 }

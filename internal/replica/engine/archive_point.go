@@ -1,15 +1,20 @@
 package engine
 
 import (
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/archivepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
+
+// formatVersionShift is the position of the format version in archivepb.Point.ShardMapEpoch. That is zero in version 5.
+const formatVersionShift = 32
 
 // NewArchivePoint describes the present state, which follows the entry at index. entry is nil for a snapshot.
 func (s *State) NewArchivePoint(index uint64, entry *enginepb.Entry) *archivepb.Point {
 	point := &archivepb.Point{Index: index, Time: s.GetTime(), Epoch: entry.GetArchiveEpoch()}
 	shardMap := s.GetShardMap()
-	point.ShardMapEpoch, point.RemovedGroups = shardMap.GetEpoch(), shardMap.ListRemovedGroups()
+	// A conversion counts as a change of the shard map, so no cut has points of two format versions.
+	point.ShardMapEpoch, point.RemovedGroups = formatversion.Latest<<formatVersionShift+shardMap.GetEpoch(), shardMap.ListRemovedGroups()
 	point.HistorySequence, point.HistoryHash = s.GetHistoryPosition()
 	if len(entry.GetFetchClaims()) > 0 {
 		point.LastClaimIndex = index

@@ -1,3 +1,3 @@
 // Package importtest imports the stored exports of every earlier release. The files in testdata are the output of
-// `reprise-format4 export-backup` for the backups that tests/compatibility records.
+// a bridge's `export-backup` for the backups that tests/compatibility records.
 package importtest

@@ -141,7 +141,7 @@ func (c *cluster) sendMatchingMessages(holds []*exportpb.Hold) (messageCount int
 }
 
 func TestStoredExportsOpenAndTheirTransactionsFinish(t *testing.T) {
-	for version := 2; version <= 4; version++ {
+	for version := 2; version <= 5; version++ {
 		t.Run(fmt.Sprint("format ", version), func(t *testing.T) {
 			t.Parallel()
 			finishTransactions(t, version)
@@ -187,15 +187,17 @@ func finishTransactions(t *testing.T, version int) {
 	receiverCount := 0
 	for group, state := range c.states {
 		for _, row := range rows[group].Transactions {
-			expectedCode := ""
+			expectedCode, expectsEnd := "", true
 			if row.IsHeldAfterPanic {
 				expectedCode = abortcode.Cancelled
+			} else if state.IsPaused(row.Deployment) && version >= 5 { // That release has no default deadline.
+				expectsEnd = false
 			} else if state.IsPaused(row.Deployment) {
 				expectedCode = abortcode.Deadline
 			}
-			if code, hasEnded := c.errorCodes[row.Id]; !hasEnded || code != expectedCode {
-				t.Errorf("transaction %q has hasEnded=%t and the code %q, expected %q", row.Id, hasEnded, code, expectedCode)
-			} else if code == "" && !row.IsRunnable && messageCounts[[2]uint64{uint64(group), row.Number}] > 0 {
+			if code, hasEnded := c.errorCodes[row.Id]; hasEnded != expectsEnd || code != expectedCode {
+				t.Errorf("transaction %q has hasEnded=%t and the code %q, expected %t and %q", row.Id, hasEnded, code, expectsEnd, expectedCode)
+			} else if hasEnded && code == "" && !row.IsRunnable && messageCounts[[2]uint64{uint64(group), row.Number}] > 0 {
 				receiverCount++
 				if status := c.lastChoices[row.Id].Status; status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
 					t.Errorf("the wait of transaction %q ends with %v, expected its message", row.Id, status)

@@ -24,6 +24,8 @@ const (
 	Version3 Release = "cfa96f1cb6f51083d97b7acba85f00278dd1c4f8"
 	// Version4 has format version 4 and worker protocol 2.
 	Version4 Release = "28262a5a8eb7e50318f566c53d5591f9dfb57579"
+	// Version5 has format version 5.
+	Version5 Release = "6d1d674439e0f255194ba5d675f40f80453d6849"
 )
 
 // Build writes the executable of a main package to outputPath. packagePath is relative to the repository's root, such
@@ -48,9 +50,9 @@ func (r Release) Build(ctx context.Context, outputPath, packagePath string, flag
 	return err
 }
 
-// BuildBridge writes the bridge to directory, where a reprise executable of that directory finds it.
-func BuildBridge(ctx context.Context, directory string, flags ...string) error {
-	return Release(buildinfo.BridgeCommit).Build(ctx, filepath.Join(directory, buildinfo.BridgeName), "cmd/"+buildinfo.BridgeName, flags...)
+// BuildBridge writes bridge to directory, where a reprise executable of that directory finds it.
+func BuildBridge(ctx context.Context, bridge buildinfo.Bridge, directory string, flags ...string) error {
+	return Release(bridge.Commit).Build(ctx, filepath.Join(directory, bridge.Name), "cmd/"+bridge.Name, flags...)
 }
 
 // RunTests extracts the release into the empty sourceDirectory, and returns the verbose output of the tests that match pattern.
