@@ -25,7 +25,10 @@ import (
 
 var stageSeedCount = flag.Int("stage-seeds", 12, "number of seeds of TestStagesActAsOneTransactionInRandomSchedules")
 
-const legCount, voyageCount, noticeConsumerCount = 6, 12, 3
+const legCount, voyageCount = 6, 12
+
+// getConsumerCount lets every second notice outlast all its receivers.
+func getConsumerCount(round int) int { return 3 + round%2*voyageCount }
 
 var (
 	legProofs  = reprise.NewChannel[struct{}]("leg-proofs")
@@ -118,7 +121,10 @@ func (s *stageSchedule) sendEvent(round int, recipient string) {
 	switch content := message.Content; s.random.IntN(4) {
 	case 0:
 		content.Id, content.Address = fmt.Sprint("notice-", round), keyspace.NewAddress(keyspace.Channel, "leg-notices", "notice")
-		message.Consumers, message.Ttl = noticeConsumerCount, s.random.Int64N(2)*time.Hour.Microseconds()
+		message.Consumers, message.Ttl = uint32(getConsumerCount(round)), s.random.Int64N(2)*time.Hour.Microseconds()
+		if s.random.IntN(3) == 0 {
+			content.Payload = []byte{1} // Programs reject the number, so a migration releases their rejected holds.
+		}
 	case 1:
 		content.Id, content.Address = fmt.Sprint("news-", round), keyspace.NewAddress(keyspace.Topic, "leg-news", "news")
 	default:
@@ -159,6 +165,12 @@ func (s *stageSchedule) runRandomRound(round int) {
 		s.migrateTransaction(id)
 	case action < 25:
 		s.sendEvent(round, id)
+	case action == 25 && round > 8*voyageCount: // The owners defer most of these outcomes.
+		for index := range voyageCount {
+			id := fmt.Sprint("voyage-", index)
+			entry := s.next[s.getShardMap().GetHome(id)]
+			entry.Terminations = append(entry.Terminations, id)
+		}
 	}
 	s.runRound()
 }
@@ -230,7 +242,7 @@ func TestStagesActAsOneTransactionInRandomSchedules(t *testing.T) {
 				}
 			}
 			for round := range roundCount {
-				if proofCount, noticeCount := receiverCounts[fmt.Sprint("proof-", round)], receiverCounts[fmt.Sprint("notice-", round)]; proofCount > 1 || noticeCount > noticeConsumerCount {
+				if proofCount, noticeCount := receiverCounts[fmt.Sprint("proof-", round)], receiverCounts[fmt.Sprint("notice-", round)]; proofCount > 1 || noticeCount > getConsumerCount(round) {
 					t.Errorf("the proof of round %d has %d receivers, and its notice %d", round, proofCount, noticeCount)
 				}
 			}
