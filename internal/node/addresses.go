@@ -29,6 +29,16 @@ func (n *node) getClusterAddresses() *topology.Topology {
 	return registry.ApplyAddresses(n.config.Topology, n.registryStore.ListEntries(registry.AddressPrefix))
 }
 
+// listAddedGroups implements replica.Config.ListAddedGroups.
+func (n *node) listAddedGroups() (groups []int) {
+	for index, group := range n.getClusterAddresses().Groups {
+		if group.IsAdded && !group.IsRetired {
+			groups = append(groups, index)
+		}
+	}
+	return groups
+}
+
 // selectOwnAddresses returns those of the topology file, unless the data directory has served under the registry's.
 func (n *node) selectOwnAddresses() (topology.Node, error) {
 	registered := n.getClusterAddresses().GetNode(n.config.Self)

@@ -106,7 +106,7 @@ func (n *node) runInstance(ctx context.Context) error {
 		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: config.Topology.GetInitialGroupCount(),
 		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints), Fingerprints: fetcher.GetFingerprints(),
 		Archive: configured.archive, OpenStore: func(url string) (platform.ObjectStore, error) { return objectstore.Open(ctx, url) },
-		StoreShardMap: n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
+		StoreShardMap: n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts, ListAddedGroups: n.listAddedGroups,
 		Stages: stages, Loop: loop, Network: loop, Logger: config.Logger,
 		Executor: workers, SchedulingExecutor: workers.BindTo(scheduling.Post),
 		Fetcher:    n.metrics.MeasureFetcher(fetcher),

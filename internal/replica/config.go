@@ -31,6 +31,8 @@ type Config struct {
 	StoreShardMap func() error
 	// ListTopologyConflicts, unless nil, returns the nodes that Network has recently refused for their topology.
 	ListTopologyConflicts func() []topology.Conflict
+	// ListAddedGroups, unless nil, returns the groups of the node's topology that the cluster was not created with, and that are not retired.
+	ListAddedGroups func() []int
 	// ListUnusedDeployments is that of leader.Config. It calls done on the state stage.
 	ListUnusedDeployments func(done func(ids []string))
 

@@ -71,7 +71,7 @@ func (d *lostStateDetector) handleTick() {
 	}
 	if now := d.loop.Now(); d.leadership.leader != nil && now >= d.nextProbeTime {
 		d.nextProbeTime = now + receiptProbeInterval
-		for _, group := range d.machine.state.GetShardMap().ListGroups() {
+		for _, group := range slices.Concat(d.machine.state.GetShardMap().ListGroups(), d.leadership.shardMap.listUnknownGroups()) {
 			if !d.hasReported[group] && d.machine.state.GetStream(group).LastSent == 0 {
 				d.peers.ProbeGroup(group)
 			}

@@ -202,7 +202,7 @@ func (r *Replica) handleHistoryCorruption(cause error) {
 // createComponents passes each component only earlier ones, so their references have no cycle.
 func (r *Replica) createComponents(env environment, record *archiveRecord) {
 	config, shardMap := &r.config, keyspace.NewInitialShardMap(r.config.GroupCount)
-	r.shardMap = newShardMapGuard(env, shardMap, r.machine, r.peers, config.StoreShardMap, config.ListTopologyConflicts)
+	r.shardMap = newShardMapGuard(env, shardMap, r.machine, r.peers, config)
 	r.leadership = newLeadership(env, r.consensus, r.history, r.shardMap, r.alarms, r.watchers)
 	r.divergence = newDivergenceDetector(env, r.statuses, r.alarms, func() {
 		r.leadership.stopLeading()

@@ -24,28 +24,28 @@ type shardMapGuard struct {
 	shardMap *keyspace.ShardMap
 	machine  *stateMachine
 	peers    *peers.Directory
-	// storeShardMap and listConflicts are Config.StoreShardMap and Config.ListTopologyConflicts.
-	storeShardMap func() error
-	listConflicts func() []topology.Conflict
+	// These are Config.StoreShardMap, Config.ListTopologyConflicts and Config.ListAddedGroups.
+	storeShardMap   func() error
+	listConflicts   func() []topology.Conflict
+	listAddedGroups func() []int
 
 	votes      shardMapVotes
 	isVerified bool
 	// hasEmptyStream is set for each group whose leader has reported that it has no chunk from this group.
-	hasEmptyStream []bool
+	hasEmptyStream map[int]bool
 	// refusal, unless nil, says why the group serves no request.
 	refusal error
 }
 
 func newShardMapGuard(
-	env environment, shardMap *keyspace.ShardMap, machine *stateMachine, directory *peers.Directory,
-	storeShardMap func() error, listConflicts func() []topology.Conflict,
+	env environment, shardMap *keyspace.ShardMap, machine *stateMachine, directory *peers.Directory, config *Config,
 ) *shardMapGuard {
 	g := &shardMapGuard{
 		environment: env, shardMap: shardMap, machine: machine, peers: directory,
-		storeShardMap: storeShardMap, listConflicts: listConflicts, votes: newShardMapVotes(env.self.Group, shardMap),
-		hasEmptyStream: make([]bool, countWitnessGroups(env.self.Group, shardMap)),
+		storeShardMap: config.StoreShardMap, listConflicts: config.ListTopologyConflicts, listAddedGroups: config.ListAddedGroups,
+		votes: newShardMapVotes(env.self.Group, shardMap), hasEmptyStream: map[int]bool{},
 	}
-	if storeShardMap == nil {
+	if g.storeShardMap == nil {
 		g.markVerified()
 	}
 	return g
@@ -62,7 +62,7 @@ func (g *shardMapGuard) checkFrame(from platform.NodeID, frame *peerpb.Frame) (m
 			from, frame.GetShardMapDigest(), g.shardMap)
 	}
 	isNewVote := g.votes.recordFrame(from, frame)
-	if from.Group < len(g.hasEmptyStream) && frame.ReceivedSequence != nil && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot {
+	if frame.ReceivedSequence != nil && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot {
 		isEmpty := *frame.ReceivedSequence == 0
 		isNewVote = isNewVote || isEmpty && !g.hasEmptyStream[from.Group]
 		g.hasEmptyStream[from.Group] = isEmpty
@@ -131,13 +131,30 @@ func (g *shardMapGuard) listAwaitedGroups() []int {
 	}
 	groups := g.votes.listUnconfirmedGroups()
 	if g.machine.isNewGroup() {
-		for group, isEmpty := range g.hasEmptyStream {
-			if !isEmpty && group != g.self.Group && !slices.Contains(groups, group) {
+		for _, group := range g.listWitnessGroups() {
+			if !g.hasEmptyStream[group] && group != g.self.Group && !slices.Contains(groups, group) {
 				groups = append(groups, group)
 			}
 		}
 	}
 	return groups
+}
+
+// listWitnessGroups returns the groups that may have seen an earlier state of this new group.
+func (g *shardMapGuard) listWitnessGroups() []int {
+	if !g.shardMap.HasGroup(g.self.Group) {
+		return []int{0} // See countWitnessGroups.
+	}
+	return append(slices.Clone(g.shardMap.ListGroups()), g.listUnknownGroups()...)
+}
+
+// listUnknownGroups returns the groups of the topology that the state has never had. Each is about to be added, unless the state
+// is older than its addition.
+func (g *shardMapGuard) listUnknownGroups() []int {
+	if g.listAddedGroups == nil {
+		return nil
+	}
+	return slices.DeleteFunc(g.listAddedGroups(), func(group int) bool { return group < g.machine.state.GetStreamCount() })
 }
 
 // hasWitness reports whether another group has acknowledged a chunk of this one, or there is no other. Until then this

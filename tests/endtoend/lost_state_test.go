@@ -28,7 +28,7 @@ func TestReinitializedGroupDoesNotServe(t *testing.T) {
 		accounts[keyspace.GetOwner(keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, account), 2)] = account
 	}
 	h.requireBalances(accounts[:], 100, 100)
-	h.requireLostStateAfterInit(accounts[1])
+	h.requireLostStateAfterInit(1, accounts[1])
 	h.requireBalances(accounts[:1], 100)
 }
 
@@ -42,21 +42,40 @@ func TestReinitializedGroupDoesNotServeAfterOnlyLocalCommits(t *testing.T) {
 	// The home of this ID is the owner of the account.
 	h.startTransaction(account, settlement.DepositProgram, settlement.Deposit{Account: account, Amount: 100})
 	h.requireOutcome(account, "")
-	h.requireLostStateAfterInit(account)
+	h.requireLostStateAfterInit(1, account)
 }
 
-// requireLostStateAfterInit erases and initializes the disks of group 1, which owns account.
-func (h *harness) requireLostStateAfterInit(account string) {
+// The new state of group 0 has the initial shard map, which has no other group.
+func TestReinitializedGroupDoesNotServeAfterTheClusterHasGrown(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{GroupCount: 1})
+	h.depositFunds("account", 100)
+	h.beginResize(2, 2)
+	h.runClusterCommand(true, "shards moved", "resize", "--pause")
+	h.requireLostStateAfterInit(0, "account")
+	// The messages of a move also reveal the loss, but only to a leader that already serves.
+	for _, node := range h.cluster.GetTopology().ListNodeIDs()[:platform.GroupSize] {
+		nodeLog, err := os.ReadFile(h.cluster.GetPaths(node).LogFile)
+		h.requireNoError(err)
+		if strings.Contains(string(nodeLog), "serving as leader") {
+			t.Errorf("node %v has served after the initialization", node)
+		}
+	}
+}
+
+// requireLostStateAfterInit erases and initializes the disks of group, which owns account under the initial shard map.
+func (h *harness) requireLostStateAfterInit(group int, account string) {
 	for slot := range platform.GroupSize {
-		h.requireNoError(h.cluster.Kill(platform.NodeID{Group: 1, Slot: slot}))
+		h.requireNoError(h.cluster.Kill(platform.NodeID{Group: group, Slot: slot}))
 	}
 	for slot := range platform.GroupSize {
-		node := platform.NodeID{Group: 1, Slot: slot}
+		node := platform.NodeID{Group: group, Slot: slot}
 		h.requireNoError(h.cluster.Erase(node))
 		paths := h.cluster.GetPaths(node)
 		h.requireNoError(os.RemoveAll(paths.RuntimeDirectory))
+		h.requireNoError(os.Truncate(paths.LogFile, 0))
 		output, err := exec.Command(filepath.Join(binaryDirectory, "reprise"), "node", "init", "--topology", h.cluster.GetTopologyPath(),
-			"--group", "1", "--slot", strconv.Itoa(slot), "--data-dir", paths.DataDirectory).CombinedOutput()
+			"--group", strconv.Itoa(group), "--slot", strconv.Itoa(slot), "--data-dir", paths.DataDirectory).CombinedOutput()
 		if err != nil {
 			h.Fatalf("node init: %v\n%s", err, output)
 		}
