@@ -35,6 +35,8 @@ type electionState struct {
 	hasTimedOut bool
 	// candidateNonce is that of the vote request that raft has handled last.
 	candidateNonce uint64
+	// peerCommit is the latest position that a peer has reported as applied.
+	peerCommit logPosition
 
 	// canLead and requestsPromotion are sent with each Raft message.
 	canLead, requestsPromotion bool

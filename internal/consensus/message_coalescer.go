@@ -120,6 +120,9 @@ func (n *Node) sendRaftMessage(message *raftpb.Message, recipientIDs []uint64) {
 		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.GetContext(),
 		CanLead: n.election.canLead, RequestsPromotion: n.election.requestsPromotion,
 	}
+	if isVoteResponse(message.GetType()) {
+		encoded.LogTerm, encoded.Commit = n.applied.term, n.applied.index
+	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		entries := make([]consensuspb.Entry, len(message.Entries))

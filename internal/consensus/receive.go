@@ -60,6 +60,10 @@ func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {
 	n.peers[slot].recordMessage(message, n.tickCount)
 
 	messageType := raftpb.MessageType(message.Type)
+	isFromLeader := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap
+	if isFromLeader && !n.checkLeaderLog(message) || isVoteResponse(messageType) && !n.acceptsVoteResponse(message) {
+		return
+	}
 	switch messageType {
 	case raftpb.MsgApp:
 		n.recordLeaderContact(message.Term)

@@ -158,6 +158,7 @@ func (n *Node) buildProbeReply() *consensuspb.ProbeReply {
 func (n *Node) receiveProbeReply(slot int, reply *consensuspb.ProbeReply) {
 	r := &n.recovery
 	n.recordUsedSlot(slot, reply)
+	n.recordPeerCommit(logPosition{term: reply.AppliedTerm, index: reply.AppliedIndex})
 	peerMembership, err := decodeMembership(reply.Membership)
 	if reply.Nonce != r.round.nonce || n.softState.Lead != raft.None || err != nil {
 		return
