@@ -134,7 +134,10 @@ func (r *Replica) openConsensus() (err error) {
 		FileSystem: config.FileSystem, Directory: config.Directory,
 		MarkerFileSystem: config.MarkerFileSystem, MarkerPath: config.MarkerPath, BootID: config.BootID,
 		Application: r, Logger: config.Logger,
-		NeedsPreload: values.needsPreload, Preload: values.preloadEntry, PrepareEntry: values.prepareEntry,
+		NeedsPreload: values.needsPreload, Preload: values.preloadEntry,
+		PrepareEntry: func(index uint64, data []byte, resume func()) bool {
+			return r.awaitWriteBacklog(resume) && values.prepareEntry(index, data, resume)
+		},
 		ApplyEarly: r.applyEarly, MayApplyEarly: r.mayApplyEarly,
 		VerifySnapshot: r.loader.verifySnapshot, HandleDamagedSegment: r.loader.rows.markIfCorrupt, HasValidState: r.hasValidState,
 		SyncApplication:  func(done func(error)) { r.history.Sync(done) },

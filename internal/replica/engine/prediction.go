@@ -29,9 +29,14 @@ func (s *State) PredictReceivers(message *enginepb.Message, prediction *Predicti
 func (s *State) predictMatches(content *enginepb.MessageContent, sequence uint64, prediction *Prediction) {
 	s.channel.PredictChoices(content, sequence, &prediction.BacklogAllowance, func(number uint64, choice *programpb.Choice, needsBacklogAllowance bool) {
 		prediction.NeedsBacklogAllowance = needsBacklogAllowance
-		s.home.PredictAnswer(number, choice, prediction.Visit)
+		s.predictAnswer(number, choice, prediction)
 	})
 	prediction.NeedsBacklogAllowance = false
+}
+
+func (s *State) predictAnswer(number uint64, choice *programpb.Choice, prediction *Prediction) {
+	s.home.PredictAnswer(number, choice, prediction.Visit)
+	s.registry.TrimCaches()
 }
 
 // PredictAnswers adds to prediction the transactions that the content of a chunk from another group resumes.
@@ -40,7 +45,7 @@ func (s *State) PredictAnswers(content []byte, prediction *Prediction) {
 		s.prefetchGroupMessages(home.NoGroup, messages)
 		for _, message := range messages {
 			if message.Kind == exchange.KindAnswer {
-				s.home.PredictAnswer(message.Transaction, message.Choice, prediction.Visit)
+				s.predictAnswer(message.Transaction, message.Choice, prediction)
 			} else if !message.Topic.IsPrepared && !message.Topic.IsDiscarded {
 				s.predictMatches(message.Topic.Content, message.Topic.Sequence, prediction)
 			}

@@ -264,6 +264,7 @@ func (s *State) CopyParticipation(transaction core.TransactionReference) partici
 
 // FindTransaction is [home.State.FindTransaction].
 func (s *State) FindTransaction(number uint64) *home.Transaction {
+	s.registry.TrimCaches()
 	return s.home.FindTransaction(number)
 }
 

@@ -132,12 +132,15 @@ type Job interface {
 }
 
 // IsSpillDue reports in constant time whether the cells in memory exceed CellStoreConfig.CacheBytes.
-func (s *CellStore) IsSpillDue() bool {
+func (s *CellStore) IsSpillDue() bool { return s.GetBacklogBytes() > 0 }
+
+// GetBacklogBytes returns the size of that excess. It includes the cells of a running spill.
+func (s *CellStore) GetBacklogBytes() int {
 	byteCount := 0
 	for _, table := range s.tables {
 		byteCount += table.indexedBytes
 	}
-	return byteCount > s.config.CacheBytes
+	return max(0, byteCount-s.config.CacheBytes)
 }
 
 // RequestSpill makes the next jobs spill each table with many cells in memory once. A snapshot that follows them links

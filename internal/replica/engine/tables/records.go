@@ -31,6 +31,8 @@ const (
 	// A record that was decoded from more than MaxColdCellBytes is evicted only when it is idle. Each of many short
 	// commands could otherwise decode and encode it.
 	MaxColdCellBytes = 16 << 10
+	// maxDecodedBytes bounds the cells of the records that stay decoded after an entry, however recently they were used.
+	maxDecodedBytes = 32 << 20
 )
 
 // RecordHeader is embedded as the first field of each record of a RecordTable.
@@ -81,6 +83,8 @@ type RecordTable[T any, P decodedRecord[T]] struct {
 	shardBuffer []int
 	// Cached has the decoded records, including those that the present command has deleted.
 	Cached memory.PointerMap[T]
+	// decodedBytes is the size of their cells.
+	decodedBytes int
 	// HandleWrite, unless it is nil, is called when a cell is written or deleted.
 	HandleWrite func(P)
 	// BeforeModify, unless it is nil, precedes each ModifyRecord. It may call that itself.
@@ -92,10 +96,10 @@ type RecordTable[T any, P decodedRecord[T]] struct {
 	// touched lists the records that were used since the last EndCommand. Any other modified record is in
 	// unflushed, so a flush takes time in proportion to the changes.
 	touched, unflushed []P
-	// released lists the records that become free at the next ReuseRecords.
-	released, freeList []P
-	swept              []*T
-	lastEntryTime      int64
+	// released lists the records that become free at the next ReuseRecords. Those of releasedLarge are not reused.
+	released, releasedLarge, freeList []P
+	swept                             []*T
+	lastEntryTime                     int64
 	// Time counts milliseconds and wraps around. Each entry adds at least one, since an import has no log time.
 	Time uint32
 	// CreatedCount counts the records that have been created or decoded since the last EndEntry.
@@ -153,6 +157,7 @@ func (t *RecordTable[T, P]) FindRecord(number uint64) P {
 	record := t.CreateRecord(number)
 	header := castToHeader(record)
 	header.cell, header.Modified = cell, false
+	t.decodedBytes += cell.GetSize()
 	// Parts of the record may outlive its cell.
 	if !cell.IsCopy() {
 		content = t.copies.Clone(content)
@@ -218,8 +223,14 @@ func (t *RecordTable[T, P]) DeleteRecord(record P) {
 
 func (t *RecordTable[T, P]) releaseRecord(record P) {
 	header := castToHeader(record)
-	header.isCached, t.released = false, append(t.released, record)
+	header.isCached = false
+	if header.cell.GetSize() > MaxColdCellBytes {
+		t.releasedLarge = append(t.releasedLarge, record)
+	} else {
+		t.released = append(t.released, record)
+	}
 	t.Cached.Delete(header.Number)
+	t.decodedBytes -= header.cell.GetSize()
 }
 
 func (t *RecordTable[T, P]) writeRecord(record P) {
@@ -243,7 +254,9 @@ func (t *RecordTable[T, P]) writeRecord(record P) {
 		header.shards = t.copies.Clone(encoded)
 	}
 	t.buffer = record.AppendCell(t.buffer)
+	t.decodedBytes -= header.cell.GetSize()
 	header.cell, header.Modified = t.Cells.Put(header.Number, header.cell, t.buffer), false
+	t.decodedBytes += header.cell.GetSize()
 }
 
 // A cell begins with a byte string that has shardBytes for each shard of its record, in ascending order.
@@ -306,8 +319,13 @@ func (t *RecordTable[T, P]) EvictRecord(record P) {
 
 // ReuseRecords invalidates the records that have been evicted or deleted.
 func (t *RecordTable[T, P]) ReuseRecords() {
+	// The free list and the capacity of other lists would keep the content of these records alive.
+	for _, record := range t.releasedLarge {
+		var zero T
+		*record = zero
+	}
 	t.freeList = append(t.freeList, t.released[:min(len(t.released), maxFreeRecords-len(t.freeList))]...)
-	t.released = TruncateSlice(t.released)
+	t.released, t.releasedLarge = TruncateSlice(t.released), TruncateSlice(t.releasedLarge)
 }
 
 // EndCommand evicts the cold records while they are still in the processor's cache.
@@ -339,6 +357,7 @@ func (t *RecordTable[T, P]) EndEntry(entryTime int64) {
 		t.evictAllRecords()
 	}
 	t.evictIdleRecords(min(t.Cached.GetCount()/sweepPeriod+1, maxSweepCount+2*t.CreatedCount))
+	t.evictExcessRecords()
 	t.Time += uint32(max(1, (entryTime-t.lastEntryTime)/1000))
 	t.lastEntryTime, t.CreatedCount = entryTime, 0
 }
@@ -366,6 +385,26 @@ func (t *RecordTable[T, P]) evictIdleRecords(recordCount int) {
 			t.EvictRecord(record)
 		}
 	}
+}
+
+// evictExcessRecords enforces maxDecodedBytes.
+func (t *RecordTable[T, P]) evictExcessRecords() {
+	for t.decodedBytes > maxDecodedBytes {
+		t.swept = t.Cached.Sweep(t.swept[:0], 1)
+		t.EvictRecord(t.swept[0])
+	}
+}
+
+// TrimCache enforces maxDecodedBytes between entries, for queries. The records that they have found stay readable.
+func (t *RecordTable[T, P]) TrimCache() {
+	if t.decodedBytes <= maxDecodedBytes {
+		return
+	}
+	touched, keptCount := t.touched, len(t.releasedLarge)
+	t.EndCommand()
+	t.evictExcessRecords()
+	clear(touched)
+	t.releasedLarge = slices.Delete(t.releasedLarge, keptCount, len(t.releasedLarge))
 }
 
 // FlushRecords makes the cells exact. It is called between entries.

@@ -34,6 +34,13 @@ type Registry struct {
 	exact, cached []HashedContainer
 	flushable     []interface{ FlushRecords() }
 	reclaimable   []interface{ ReclaimRecords() }
+	recordTables  []recordCache
+}
+
+// recordCache is a RecordTable.
+type recordCache interface {
+	TrimCache()
+	enableEagerEviction()
 }
 
 // AddStored adds a container that is exact after each entry.
@@ -51,6 +58,9 @@ func (r *Registry) AddCached(name string, container StoredContainer) {
 	r.setName(name, container)
 	if flushable, canFlush := container.(interface{ FlushRecords() }); canFlush {
 		r.flushable = append(r.flushable, flushable)
+	}
+	if table, hasRecords := container.(recordCache); hasRecords {
+		r.recordTables = append(r.recordTables, table)
 	}
 }
 
@@ -86,10 +96,15 @@ func (r *Registry) FlushRecords() {
 // EnableEagerEviction makes each RecordTable evict a record after each command that uses it. One that the result of the entry
 // may point to follows at the end of the entry.
 func (r *Registry) EnableEagerEviction() {
-	for _, container := range r.stored {
-		if table, hasRecords := container.StoredContainer.(interface{ enableEagerEviction() }); hasRecords {
-			table.enableEagerEviction()
-		}
+	for _, table := range r.recordTables {
+		table.enableEagerEviction()
+	}
+}
+
+// TrimCaches calls RecordTable.TrimCache.
+func (r *Registry) TrimCaches() {
+	for _, table := range r.recordTables {
+		table.TrimCache()
 	}
 }
 
