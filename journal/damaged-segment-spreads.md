@@ -25,5 +25,8 @@ The rows for unchanged paths rest on reading the code. A log entry in the leader
 
 **Rejected.** Treating the mismatch as corruption of the replica. That halts it until three peers have a later snapshot, and so stops a group with two nodes down.
 
+**Cost.** A snapshot reads no further byte of a segment. Verifying the tables of 2 million counters took 24-27 ms of CPU time in three runs, beside 223-268 ms
+for the scan that each load already made. A backup's checkpoint reads its other files once more. The rate of the main job was not measured again.
+
 **Tests.** `TestDamagedFileReachesNoPeerNoArchiveAndNoBackup` on real processes, `TestDamagedSegmentEntersNoSnapshot`, and
 `TestRestoreRefusesDamageToAnyBlockOfATable`, which has no counterpart on real processes.
