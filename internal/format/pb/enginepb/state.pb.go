@@ -748,8 +748,10 @@ type Transaction struct {
 	Duration int64 `protobuf:"varint,7,opt,name=duration,proto3" json:"duration,omitempty"`
 	Phase    Phase `protobuf:"varint,8,opt,name=phase,proto3,enum=reprise.engine.v1.Phase" json:"phase,omitempty"`
 	// The record has grown since the last step.
-	Runnable bool                `protobuf:"varint,9,opt,name=runnable,proto3" json:"runnable,omitempty"`
-	Pending  []*PendingOperation `protobuf:"bytes,10,rep,name=pending,proto3" json:"pending,omitempty"`
+	Runnable bool `protobuf:"varint,9,opt,name=runnable,proto3" json:"runnable,omitempty"`
+	// The number of answers at the end of the record that no applied step has consumed. Zero after an import from format version 5.
+	UnconsumedAnswerCount uint32              `protobuf:"varint,112,opt,name=unconsumed_answer_count,json=unconsumedAnswerCount,proto3" json:"unconsumed_answer_count,omitempty"`
+	Pending               []*PendingOperation `protobuf:"bytes,10,rep,name=pending,proto3" json:"pending,omitempty"`
 	// The requests that are no longer pending, in the order of their ends.
 	SentRequests         []*programpb.SentRequest `protobuf:"bytes,130,rep,name=sent_requests,json=sentRequests,proto3" json:"sent_requests,omitempty"`
 	OperationCount       uint32                   `protobuf:"varint,11,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
@@ -903,6 +905,13 @@ func (x *Transaction) GetRunnable() bool {
 		return x.Runnable
 	}
 	return false
+}
+
+func (x *Transaction) GetUnconsumedAnswerCount() uint32 {
+	if x != nil {
+		return x.UnconsumedAnswerCount
+	}
+	return 0
 }
 
 func (x *Transaction) GetPending() []*PendingOperation {
@@ -2381,7 +2390,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
 	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\x12*\n" +
-	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xad\x0f\n" +
+	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xe5\x0f\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2394,7 +2403,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"start_time\x18\x06 \x01(\x03R\tstartTime\x12\x1a\n" +
 	"\bduration\x18\a \x01(\x03R\bduration\x12.\n" +
 	"\x05phase\x18\b \x01(\x0e2\x18.reprise.engine.v1.PhaseR\x05phase\x12\x1a\n" +
-	"\brunnable\x18\t \x01(\bR\brunnable\x12=\n" +
+	"\brunnable\x18\t \x01(\bR\brunnable\x126\n" +
+	"\x17unconsumed_answer_count\x18p \x01(\rR\x15unconsumedAnswerCount\x12=\n" +
 	"\apending\x18\n" +
 	" \x03(\v2#.reprise.engine.v1.PendingOperationR\apending\x12E\n" +
 	"\rsent_requests\x18\x82\x01 \x03(\v2\x1f.reprise.program.v1.SentRequestR\fsentRequests\x12'\n" +

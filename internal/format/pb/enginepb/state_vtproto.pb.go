@@ -714,6 +714,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.UnconsumedAnswerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconsumedAnswerCount))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.AncestorStartTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AncestorStartTime))
 		i--
@@ -2639,6 +2646,9 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.AncestorStartTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AncestorStartTime))
+	}
+	if m.UnconsumedAnswerCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconsumedAnswerCount))
 	}
 	if len(m.SentRequests) > 0 {
 		for _, e := range m.SentRequests {
@@ -5625,6 +5635,25 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AncestorStartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconsumedAnswerCount", wireType)
+			}
+			m.UnconsumedAnswerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconsumedAnswerCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11187,6 +11216,25 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AncestorStartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconsumedAnswerCount", wireType)
+			}
+			m.UnconsumedAnswerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconsumedAnswerCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1502,11 +1502,12 @@ type Transaction struct {
 	RetentionEndTime     int64    `protobuf:"varint,123,opt,name=retention_end_time,json=retentionEndTime,proto3" json:"retention_end_time,omitempty"`
 	AncestorStartTime    int64    `protobuf:"varint,124,opt,name=ancestor_start_time,json=ancestorStartTime,proto3" json:"ancestor_start_time,omitempty"`
 	// The earliest deadline that it has had, or zero if that is the present one. A restore compares it with the source's time.
-	EarliestDeadline    int64                   `protobuf:"varint,125,opt,name=earliest_deadline,json=earliestDeadline,proto3" json:"earliest_deadline,omitempty"`
-	TopicCursors        []*programpb.SelectCase `protobuf:"bytes,105,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
-	RecentRejections    []*programpb.Choice     `protobuf:"bytes,106,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
-	MigrationSequences  []uint64                `protobuf:"varint,142,rep,packed,name=migration_sequences,json=migrationSequences,proto3" json:"migration_sequences,omitempty"`
-	QuarantinedRequests []*QuarantinedRequest   `protobuf:"bytes,107,rep,name=quarantined_requests,json=quarantinedRequests,proto3" json:"quarantined_requests,omitempty"`
+	EarliestDeadline      int64                   `protobuf:"varint,125,opt,name=earliest_deadline,json=earliestDeadline,proto3" json:"earliest_deadline,omitempty"`
+	UnconsumedAnswerCount uint32                  `protobuf:"varint,126,opt,name=unconsumed_answer_count,json=unconsumedAnswerCount,proto3" json:"unconsumed_answer_count,omitempty"`
+	TopicCursors          []*programpb.SelectCase `protobuf:"bytes,105,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
+	RecentRejections      []*programpb.Choice     `protobuf:"bytes,106,rep,name=recent_rejections,json=recentRejections,proto3" json:"recent_rejections,omitempty"`
+	MigrationSequences    []uint64                `protobuf:"varint,142,rep,packed,name=migration_sequences,json=migrationSequences,proto3" json:"migration_sequences,omitempty"`
+	QuarantinedRequests   []*QuarantinedRequest   `protobuf:"bytes,107,rep,name=quarantined_requests,json=quarantinedRequests,proto3" json:"quarantined_requests,omitempty"`
 	// With is_held_after_panic, which covers every cause of a hold: the fields of reprise.engine.v1.Ending.
 	HoldCode            string   `protobuf:"bytes,108,opt,name=hold_code,json=holdCode,proto3" json:"hold_code,omitempty"`
 	HoldMessage         string   `protobuf:"bytes,109,opt,name=hold_message,json=holdMessage,proto3" json:"hold_message,omitempty"`
@@ -1829,6 +1830,13 @@ func (x *Transaction) GetAncestorStartTime() int64 {
 func (x *Transaction) GetEarliestDeadline() int64 {
 	if x != nil {
 		return x.EarliestDeadline
+	}
+	return 0
+}
+
+func (x *Transaction) GetUnconsumedAnswerCount() uint32 {
+	if x != nil {
+		return x.UnconsumedAnswerCount
 	}
 	return 0
 }
@@ -3424,7 +3432,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x15origin_monotonic_time\x18f \x01(\x03R\x13originMonotonicTime\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xfc\x11\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xb4\x12\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3472,7 +3480,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x14retention_start_time\x18z \x01(\x03R\x12retentionStartTime\x12,\n" +
 	"\x12retention_end_time\x18{ \x01(\x03R\x10retentionEndTime\x12.\n" +
 	"\x13ancestor_start_time\x18| \x01(\x03R\x11ancestorStartTime\x12+\n" +
-	"\x11earliest_deadline\x18} \x01(\x03R\x10earliestDeadline\x12C\n" +
+	"\x11earliest_deadline\x18} \x01(\x03R\x10earliestDeadline\x126\n" +
+	"\x17unconsumed_answer_count\x18~ \x01(\rR\x15unconsumedAnswerCount\x12C\n" +
 	"\rtopic_cursors\x18i \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12G\n" +
 	"\x11recent_rejections\x18j \x03(\v2\x1a.reprise.program.v1.ChoiceR\x10recentRejections\x120\n" +
 	"\x13migration_sequences\x18\x8e\x01 \x03(\x04R\x12migrationSequences\x12X\n" +

@@ -1422,6 +1422,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.UnconsumedAnswerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconsumedAnswerCount))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.EarliestDeadline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestDeadline))
 		i--
@@ -3958,6 +3965,9 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.EarliestDeadline != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarliestDeadline))
+	}
+	if m.UnconsumedAnswerCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconsumedAnswerCount))
 	}
 	if len(m.MigrationSequences) > 0 {
 		l = 0
@@ -9437,6 +9447,25 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestDeadline |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconsumedAnswerCount", wireType)
+			}
+			m.UnconsumedAnswerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconsumedAnswerCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17566,6 +17595,25 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestDeadline |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconsumedAnswerCount", wireType)
+			}
+			m.UnconsumedAnswerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconsumedAnswerCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

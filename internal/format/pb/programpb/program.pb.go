@@ -1461,8 +1461,10 @@ type Task struct {
 	Endpoint string  `protobuf:"bytes,22,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// REPLAY: a step has consumed the whole record.
 	IsRecordConsumed bool `protobuf:"varint,23,opt,name=is_record_consumed,json=isRecordConsumed,proto3" json:"is_record_consumed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// REPLAY: the position in record, counted from 1, of the first answer that no step has consumed. Zero if there is none or it is unknown.
+	FirstUnconsumedPosition uint32 `protobuf:"varint,24,opt,name=first_unconsumed_position,json=firstUnconsumedPosition,proto3" json:"first_unconsumed_position,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1584,6 +1586,13 @@ func (x *Task) GetIsRecordConsumed() bool {
 		return x.IsRecordConsumed
 	}
 	return false
+}
+
+func (x *Task) GetFirstUnconsumedPosition() uint32 {
+	if x != nil {
+		return x.FirstUnconsumedPosition
+	}
+	return 0
 }
 
 // LoggedFetch lets a worker report a fetch with the body that an earlier SDK has encoded for the same request.
@@ -2473,7 +2482,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x124\n" +
 	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\x123\n" +
-	"\x13undecodable_replies\x18\x0f \x03(\rB\x02\x10\x00R\x12undecodableReplies\"\xab\x04\n" +
+	"\x13undecodable_replies\x18\x0f \x03(\rB\x02\x10\x00R\x12undecodableReplies\"\xe7\x04\n" +
 	"\x04Task\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.reprise.program.v1.TaskKindR\x04kind\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x12\n" +
@@ -2488,7 +2497,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"isNewInput\x120\n" +
 	"\x05reply\x18\x15 \x01(\v2\x1a.reprise.program.v1.ChoiceR\x05reply\x12\x1a\n" +
 	"\bendpoint\x18\x16 \x01(\tR\bendpoint\x12,\n" +
-	"\x12is_record_consumed\x18\x17 \x01(\bR\x10isRecordConsumed\"C\n" +
+	"\x12is_record_consumed\x18\x17 \x01(\bR\x10isRecordConsumed\x12:\n" +
+	"\x19first_unconsumed_position\x18\x18 \x01(\rR\x17firstUnconsumedPosition\"C\n" +
 	"\vLoggedFetch\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe6\x04\n" +

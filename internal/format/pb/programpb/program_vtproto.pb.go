@@ -1061,6 +1061,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstUnconsumedPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnconsumedPosition))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsRecordConsumed {
 		i--
 		if m.IsRecordConsumed {
@@ -2408,6 +2415,9 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.IsRecordConsumed {
 		n += 3
+	}
+	if m.FirstUnconsumedPosition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstUnconsumedPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5926,6 +5936,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecordConsumed = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnconsumedPosition", wireType)
+			}
+			m.FirstUnconsumedPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnconsumedPosition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11091,6 +11120,25 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRecordConsumed = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnconsumedPosition", wireType)
+			}
+			m.FirstUnconsumedPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnconsumedPosition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,6 +17,7 @@ const (
 	transactionUsesFetchIDs
 	transactionHasDefaultDeadline
 	transactionHasStartDigest
+	transactionHasUnconsumedAnswers
 )
 
 // The flags of a pending operation.
@@ -48,6 +49,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 		tables.EncodeFlag(transactionUsesFetchIDs, t.UsesFetchIds) |
 		tables.EncodeFlag(transactionHasDefaultDeadline, t.HasDefaultDeadline) |
 		tables.EncodeFlag(transactionHasStartDigest, t.StartDigest != 0) |
+		tables.EncodeFlag(transactionHasUnconsumedAnswers, t.UnconsumedAnswerCount != 0) |
 		tables.EncodeFlag(transactionHasEnding, t.Ending != nil) |
 		tables.EncodeFlag(transactionHasExtension, hasExtension)
 	buffer = tables.AppendWord(tables.AppendWord(append(buffer, flags, byte(t.Phase)), t.StartTime), t.Duration)
@@ -61,6 +63,9 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 	}
 	if t.StartDigest != 0 {
 		buffer = tables.AppendNumber(buffer, t.StartDigest)
+	}
+	if t.UnconsumedAnswerCount != 0 {
+		buffer = tables.AppendNumber(buffer, t.UnconsumedAnswerCount)
 	}
 	if t.Ending != nil {
 		buffer = tables.AppendMessage(buffer, t.Ending)
@@ -100,6 +105,9 @@ func (t *Transaction) DecodeCell(content []byte) {
 	}
 	if flags&transactionHasStartDigest != 0 {
 		t.StartDigest = r.ReadNumber()
+	}
+	if flags&transactionHasUnconsumedAnswers != 0 {
+		t.UnconsumedAnswerCount = r.ReadUint32()
 	}
 	if flags&transactionHasEnding != 0 {
 		t.Ending = t.resetEnding()

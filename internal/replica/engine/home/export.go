@@ -39,7 +39,7 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 		StartDigest: t.StartDigest, UsesFetchIds: t.UsesFetchIds, HasDefaultDeadline: t.HasDefaultDeadline, IsRunnable: t.Runnable,
 		CancellationCount: t.CancellationCount, CancellationHash: t.CancellationHash, CancellationDisabled: t.CancellationDisabled,
 		RejectedOperations: t.RejectedOperations, TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections,
-		MigrationSequences: t.MigrationSequences, AncestorStartTime: t.AncestorStartTime,
+		MigrationSequences: t.MigrationSequences, AncestorStartTime: t.AncestorStartTime, UnconsumedAnswerCount: t.UnconsumedAnswerCount,
 		RetentionStartTime: t.RetentionStartTime, RetentionEndTime: t.RetentionEndTime,
 		ForbidsAbort: t.ForbidsAbort, SentRequests: t.SentRequests, MissedDeadline: t.MissedDeadline,
 		FollowUp: core.ExportStart(t.FollowUp), FollowUpReservations: t.FollowUpReservations, ParentAbort: t.ParentAbort, Annotations: t.Annotations,

@@ -44,7 +44,7 @@ func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint3
 	t.CancellationDisabled, t.RecentRejections = row.CancellationDisabled, row.RecentRejections
 	t.advanceTopicCursors(row.TopicCursors...) // Format version 5 has not sorted them.
 	t.MigrationSequences, t.RetentionStartTime, t.RetentionEndTime = row.MigrationSequences, row.RetentionStartTime, row.RetentionEndTime
-	t.AncestorStartTime = row.AncestorStartTime
+	t.AncestorStartTime, t.UnconsumedAnswerCount = row.AncestorStartTime, row.UnconsumedAnswerCount
 	if row.EarliestDeadline != 0 { // Without a sequence, the extension precedes every scan.
 		t.DeadlineExtensions = []*enginepb.DeadlineExtension{{PreviousDeadline: row.EarliestDeadline}}
 	}
