@@ -132,11 +132,13 @@ func (p Endpoint[Request, Reply]) checkReply(choice *programpb.Choice) error {
 	if err != nil || choice.Number != httpstatus.Accepted || !*p.decodesReply {
 		return err
 	}
-	converted, err := payload.FromJSON(choice.Value)
-	if err != nil {
-		return err
+	if !choice.ChecksUsedMembers {
+		// Such a reply was recorded under the limits of a payload.
+		if _, err := payload.FromJSON(choice.Value); err != nil {
+			return err
+		}
 	}
-	return p.replyCodec.CheckRequiredMembers(converted)
+	return p.replyCodec.CheckRequiredMembers(bytes.TrimPrefix(choice.Value, []byte(payload.InexactReplyPrefix)))
 }
 
 // decodeReply keeps the rules of worker protocol 1 for a reply that was recorded under it.
@@ -152,11 +154,14 @@ func (p *Endpoint[Request, Reply]) decodeReply(arena *payload.StringArena, choic
 		return errors.New("the body is empty; only the reply type struct{} accepts that")
 	case string(bytes.TrimSpace(body)) == "null" && !slices.Contains(nullableKinds, replyType.Kind()):
 		return fmt.Errorf("the body is null, which %v cannot represent", replyType.Kind())
+	case choice.ChecksUsedMembers || bytes.HasPrefix(body, []byte(payload.InexactReplyPrefix)):
+		body = bytes.TrimPrefix(body, []byte(payload.InexactReplyPrefix))
+		if err := p.replyCodec.CheckReply(body); err != nil {
+			return err
+		}
 	case choice.RefusesNullNumbers:
-		if converted, err := payload.FromJSON(body); err == nil { // Decode reports a body that is not JSON.
-			if err := p.replyCodec.CheckNullNumbers(converted); err != nil {
-				return err
-			}
+		if err := p.replyCodec.CheckLegacyReply(body); err != nil {
+			return err
 		}
 	}
 	return p.replyCodec.Decode(body, payload.JSONText, reply, arena)

@@ -1,11 +1,14 @@
 """tests/clients runs these tests with the installed package, and provides the cluster, its proxy and the bank."""
 
 import asyncio
+import json
 import math
 import os
+import random
 import unittest
 from collections.abc import Awaitable
 from contextlib import aclosing
+from decimal import Decimal
 from typing import Any
 
 import aiohttp
@@ -59,6 +62,27 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(snapshot.entries, {MapKey("records", id): record})
         self.assertEqual(await direct.start_transaction(id, "store", record), WriteResult(duplicate=True, expired=False))
         await self.require_error(direct.start_transaction(id, "store", record | {"amount": MAX_INT64 - 1}), "conflict")
+
+    async def test_keeps_the_digits_of_random_numbers(self) -> None:
+        generator = random.Random(1)
+        literals = ["81234567890123.49", "19.90", "5.0", "-0.0", "1E-400", "0.1"]
+        for _ in range(200):
+            integer = generator.randrange(-(10**25), 10**25) // 10 ** generator.randrange(25)
+            literals += [str(integer), f"{integer}.{generator.randrange(100):02}", repr(generator.uniform(1, 10**9))]
+        await self.client.start_transaction("py-digits", "describe", list(map(Decimal, literals)))
+        values, text = await self.wait_for_result("py-digits")
+        self.assertEqual(text, f"[{','.join(literals)}]")
+        self.assertEqual(list(map(str, values)), literals)
+        self.assertEqual(values[:2], [Decimal("81234567890123.49"), 19.9])
+        await self.client.start_transaction("py-digits-again", "describe", values)
+        self.assertEqual((await self.wait_for_result("py-digits-again"))[1], text)
+
+    async def test_refuses_values_without_a_json_form(self) -> None:
+        for value in ({None: 1}, {True: 1}, {1.5: 1}, {1: 1, "1": 2}, {1}, Decimal("NaN"), [math.inf], object()):
+            await self.require_error(self.client.start_transaction("py-no-form", "describe", value), "invalid_argument")
+        await self.require_error(self.client.send_message("py-none", "amounts", "k", None), "invalid_argument")
+        await self.client.start_transaction("py-forms", "describe", {7: (None, True, False, 0.5, "\x00")})
+        self.assertEqual(json.loads((await self.wait_for_result("py-forms"))[1]), {"7": [None, True, False, 0.5, "\x00"]})
 
     async def test_reports_refusals(self) -> None:
         id = "py-refused"

@@ -78,6 +78,10 @@ interface OutcomeFields {
   end_time_micros: bigint;
   labels?: Record<string, string>;
   interventions?: Intervention[];
+  /** The outcome of a stage that has continued has a derived `id`, and that of its transaction here. */
+  stage_of?: string;
+  /** The number of that stage, or of the one that has aborted. */
+  stage?: bigint;
 }
 
 /** An expired outcome is past the cluster's retention period, and has no result. */
@@ -102,10 +106,9 @@ export interface OpenTransaction {
   group: bigint;
   held?: boolean;
   overdue?: boolean;
-  /** The outcome of a stage that has continued has a derived `id`, and that of its transaction here. */
-  stage_of?: string;
-  /** The number of that stage, or of the present or aborted one of a transaction, whose `result` is that of the previous. */
-  stage?: number;
+  /** The number of the present stage. `result` is that of the previous one. */
+  stage?: bigint;
+  result?: unknown;
   cancellation_pending?: boolean;
 }
 

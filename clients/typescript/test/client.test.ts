@@ -6,7 +6,7 @@ import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { describe, test } from "node:test";
-import { Client, type ClientOptions, type Outcome, RepriseError, type StreamOptions } from "@gendry-freight/reprise-client";
+import { Client, type ClientOptions, LosslessNumber, type Outcome, RepriseError, type StreamOptions } from "@gendry-freight/reprise-client";
 
 const { REPRISE_URL = "", REPRISE_CA = "", REPRISE_TOKEN = "", NODE_URL = "", UNUSED_URL = "", BANK_URL = "" } = process.env;
 const MAX_INT64 = 2n ** 63n - 1n;
@@ -53,6 +53,48 @@ describe("Client", { concurrency: true }, () => {
     assert.equal(snapshot.values[0] + 1n, 2n ** 63n);
     assert.deepEqual(await startStore(direct, id, input), { duplicate: true, expired: false });
     await assert.rejects(startStore(direct, id, { ...input, amount: MAX_INT64 - 1n }), { code: "conflict" });
+  });
+
+  async function describeInput(id: string, input: unknown): Promise<[unknown, string]> {
+    await client.startTransaction({ id, program: "describe", input });
+    return (await waitForResult(id)) as [unknown, string];
+  }
+
+  test("keeps the digits of random numbers", async () => {
+    const literals = ["81234567890123.49", "19.90", "5.0", "-0.0", "1e-400", "0.1"];
+    for (let index = 0, state = 1n; index < 200; index++) {
+      state = (state * 6364136223846793005n + 1n) % 10n ** 25n;
+      const integer = state / (-10n) ** BigInt(index % 25);
+      literals.push(`${integer}`, `${integer}.${(state / 7n) % 100n}`, `${Number(state) / 1e17}`);
+    }
+    const numbers = literals.map((literal) => new LosslessNumber(literal));
+    const [values, text] = await describeInput("ts-digits", numbers);
+    assert.equal(text, `[${literals}]`);
+    assert.equal(`[${values}]`, text);
+    assert.equal((values as unknown[])[5], 0.1);
+    assert.equal((await describeInput("ts-digits-again", values))[1], text);
+  });
+
+  test("refuses values without a JSON form", async () => {
+    class Money {
+      currency = "EUR";
+      get cents() {
+        return 70;
+      }
+    }
+    const collections = [new Map([["port", 70]]), new Set([70]), new Uint8Array(1), Buffer.from("a"), [undefined], new Array(1)];
+    const objects = [new Date(NaN), /a/, new Error("a"), Promise.resolve(1), Object(1), new Money(), Object.create({ a: 1 })];
+    for (const value of [...collections, ...objects, () => 1, Symbol(), { [Symbol()]: 1 }, { toJSON: () => NaN }]) {
+      await assert.rejects(describeInput("ts-no-form", { value }), { code: "invalid_argument", message: /no JSON encoding/ });
+    }
+    await assert.rejects(client.sendMessage({ id: "ts-null", name: "amounts", key: "k", payload: null }), { code: "invalid_argument" });
+    const unusual = JSON.parse('{"__proto__":{"isLosslessNumber":true,"toJSON":"1 \\\\\\"2"}}');
+    assert.deepEqual((await describeInput("ts-unusual", unusual))[0], unusual);
+    class Leg {
+      port = 70;
+      note = undefined;
+    }
+    assert.equal((await describeInput("ts-forms", [new Leg(), new Date(0), 1e20]))[1], '[{"port":70},"1970-01-01T00:00:00.000Z",1e+20]');
   });
 
   test("reports refusals", async () => {

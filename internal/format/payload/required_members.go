@@ -7,10 +7,10 @@ import (
 	"strings"
 )
 
-// CheckRequiredMembers returns an error if data lacks a member of a struct in T. Members are optional if their fields
+// CheckRequiredMembers returns an error if the JSON text lacks a member of a struct in T. Members are optional if their fields
 // are pointers, or have omitempty or omitzero, but the outermost struct needs at least one member.
-func (Codec[T]) CheckRequiredMembers(data []byte) error {
-	root, err := Split(data).parseValue()
+func (Codec[T]) CheckRequiredMembers(text []byte) error {
+	root, err := parseReply(text)
 	if err != nil {
 		return err
 	}
@@ -19,7 +19,7 @@ func (Codec[T]) CheckRequiredMembers(data []byte) error {
 	}
 	isOutermost := true
 	return visitTypedItems(root, reflect.TypeFor[T](), func(value item, valueType reflect.Type) (err error) {
-		if target := removePointers(valueType); value.major == majorMap && target.Kind() == reflect.Struct {
+		if target := removePointers(valueType); value.major == majorMap && target.Kind() == reflect.Struct && !hasCustomDecoding(target) {
 			err = getStructLayout(target).checkPresence(value, isOutermost)
 		}
 		isOutermost = false

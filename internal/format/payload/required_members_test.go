@@ -5,11 +5,7 @@ import "testing"
 func checkRequiredMembersOf[T any](t *testing.T, expectsComplete bool, bodies ...string) {
 	t.Helper()
 	for _, body := range bodies {
-		data, err := FromJSON([]byte(body))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := NewCodec[T]().CheckRequiredMembers(data); (err == nil) != expectsComplete {
+		if err := NewCodec[T]().CheckRequiredMembers([]byte(body)); (err == nil) != expectsComplete {
 			t.Errorf("%s as %T: the error is %v, expected completeness %v", body, *new(T), err, expectsComplete)
 		}
 	}

@@ -34,7 +34,11 @@ func (t *requestTemplate) addHTTP2Fields(writer *http2frames.Writer, call *inFli
 func listHTTP2Fields(method string, location *url.URL, headers http.Header) [][2]string {
 	fields := [][2]string{{":method", method}, {":scheme", location.Scheme}, {":authority", location.Host}, {":path", location.RequestURI()}}
 	for name, values := range headers {
-		fields = append(fields, [2]string{strings.ToLower(name), strings.TrimSpace(values[0])})
+		// A topology may set the headers of an HTTP/1.1 connection, for which a server refuses an HTTP/2 request.
+		name, value := strings.ToLower(name), strings.Trim(values[0], " \t")
+		if name != "keep-alive" && name != "proxy-connection" && (name != "te" || value == "trailers") {
+			fields = append(fields, [2]string{name, value})
+		}
 	}
 	return fields
 }
@@ -86,7 +90,10 @@ func (s *http2Stream) classifyReply(e *endpoint) platform.FetchResult {
 		return classifyOversizedHeaders(s.status)
 	}
 	length, err := strconv.Atoi(s.headers.Get("Content-Length"))
-	if err == nil && length != len(s.body) && len(s.body) <= limits.MaxPayloadBytes {
+	// These statuses have no content, whatever length they state. See RFC 9113, section 8.1.1.
+	if s.status == http.StatusNoContent || s.status == http.StatusNotModified {
+		s.body = nil
+	} else if err == nil && length != len(s.body) && len(s.body) <= limits.MaxPayloadBytes {
 		return e.classifyExchangeError(errHTTP2Protocol)
 	}
 	return e.classifyResponse(s.call, &http.Response{

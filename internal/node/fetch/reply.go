@@ -81,6 +81,8 @@ func (e *endpoint) readResponse(call *inFlightRequest, response *http.Response, 
 	if err != nil {
 		// No release of the SDK decodes this body, whereas each would replace the invalid characters of the original.
 		result.Body, result.Detail = []byte(undecodableBody), err.Error()
+	} else if !call.ignoresBody() {
+		result.Body = markInexactText(result.Body)
 	}
 	if result.Signature != nil && !bytes.Equal(result.Body, body) {
 		result.SignedBody = body

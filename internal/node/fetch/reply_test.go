@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -94,7 +95,7 @@ func compressText(t *testing.T, text string) string {
 }
 
 func TestBodyIsConvertedToUTF8ExactlyOrRefused(t *testing.T) {
-	const name = `"Spedition Möwe"`
+	const name, inexact = `"Spedition Möwe"`, payload.InexactReplyPrefix
 	forEachTransport(t, func(t *testing.T, settings topology.Endpoint) {
 		for _, test := range []struct{ charset, body, expected string }{
 			{"utf-8", name, name},
@@ -106,11 +107,13 @@ func TestBodyIsConvertedToUTF8ExactlyOrRefused(t *testing.T) {
 			{"ISO-8859-1", "\uFEFF" + name, name},
 			{"unknown", name, name},
 			{"utf-8", `"\ud83d\ude00\ufffd\\ud800"`, `"\ud83d\ude00\ufffd\\ud800"`},
-			{"utf-8", "\"M\xf6we\"", undecodableBody},
-			{"unknown", "\"M\xf6we\"", undecodableBody},
-			{"Shift_JIS", "\"\x81\"", undecodableBody},
-			{"ISO-8859-1", name, undecodableBody},
-			{"utf-8", `"\ud800"`, undecodableBody},
+			{"utf-8", "\"M\xf6we\"", inexact + "\"M\xf6we\""},
+			{"unknown", "\"M\xf6we\"", inexact + "\"M\xf6we\""},
+			{"Shift_JIS", "\"\x81\"", inexact + "\"\xff\""},
+			{"ISO-8859-1", name, inexact + "\"Spedition M\xffwe\""},
+			{"utf-8", `"\ud800"`, inexact + `"\ud800"`},
+			{"utf-8", "M\xf6we", undecodableBody},
+			{"Shift_JIS", `"ぁ\""`, undecodableBody},
 		} {
 			header := "Content-Type: application/json; charset=" + test.charset + "\r\n"
 			result := fetchReply(t, settings, true, formatReply(200, header, test.body, test.body))

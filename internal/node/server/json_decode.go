@@ -17,8 +17,10 @@ import (
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 )
 
+var payloadDescriptor = (&reprisev1.Payload{}).ProtoReflect().Descriptor()
+
 // readMessage decodes a request or a part of one. It accepts snake_case and lowerCamelCase field names,
-// and treats null as an absent field.
+// and treats null as an absent field, except that it is a value of a payload.
 func readMessage(decoder *jsontext.Decoder, message protoreflect.Message) (err error) {
 	if value, isPayload := message.Interface().(*reprisev1.Payload); isPayload {
 		parts, err := payload.ReadJSON(decoder)
@@ -93,7 +95,7 @@ func readObject(decoder *jsontext.Decoder, readMember func(name string) error) e
 
 func readField(decoder *jsontext.Decoder, message protoreflect.Message, field protoreflect.FieldDescriptor) error {
 	switch {
-	case decoder.PeekKind() == 'n':
+	case decoder.PeekKind() == 'n' && field.Message() != payloadDescriptor:
 		return decoder.SkipValue()
 	case field.IsList():
 		return readList(decoder, message.Mutable(field).List(), field)

@@ -11,9 +11,10 @@ from typing import Any, Self
 
 from ._batcher import Batcher
 from ._errors import RepriseError, WriteAttempts
+from ._json import encode_json
 from ._overload import OverloadControl
 from ._stream import GroupStream, merge_streams
-from ._transport import Transport, compute_backoff, encode_json
+from ._transport import Transport, compute_backoff
 from ._types import CounterKey, MapKey, OutcomeBatch, Snapshot, Transaction, WriteResult, decode_transaction
 
 ABORT_KINDS = ("cancellations", "terminations")
@@ -22,6 +23,9 @@ MAX_LONG_POLLS = 32
 LONG_POLL_SECONDS = 10.0
 # The response to the last poll of a wait may arrive this long after the wait's timeout.
 WAIT_GRACE_SECONDS = 5.0
+PAYLOAD_FIELDS = ("input", "payload")
+# The default of those fields. None is sent as null, which a program refuses for a number.
+ABSENT = object()
 
 
 class Client:
@@ -67,7 +71,7 @@ class Client:
         self,
         id: str,
         program: str,
-        input: object = None,
+        input: object = ABSENT,
         *,
         deadline_ms: int = 0,
         labels: Mapping[str, str] | None = None,
@@ -82,7 +86,7 @@ class Client:
         id: str,
         name: str,
         key: str | Sequence[str] = (),
-        payload: object = None,
+        payload: object = ABSENT,
         *,
         sender: str = "",
         attributes: Mapping[str, str] | None = None,
@@ -100,7 +104,7 @@ class Client:
         id: str,
         name: str,
         key: str | Sequence[str],
-        payload: object = None,
+        payload: object = ABSENT,
         *,
         sender: str = "",
         attributes: Mapping[str, str] | None = None,
@@ -195,7 +199,7 @@ class Client:
             return decode_transaction(await self._run_query("Wait", {"id": id, "timeout_ms": poll_ms}, timeout_ms))
 
     async def _submit_write(self, kind: str, request: dict[str, object], timeout_ms: float | None) -> WriteResult:
-        body = encode_json({name: value for name, value in request.items() if value is not None})
+        body = encode_json({name: value for name, value in request.items() if value is not (ABSENT if name in PAYLOAD_FIELDS else None)})
         deadline = self._compute_deadline(timeout_ms)
         attempts = WriteAttempts(is_abort=kind in ABORT_KINDS)
 

@@ -6,7 +6,8 @@ from collections.abc import AsyncGenerator, Callable
 from typing import Any
 
 from ._errors import RepriseError
-from ._transport import Transport, encode_json
+from ._json import encode_json
+from ._transport import Transport
 from ._types import OutcomeBatch, decode_transaction
 
 

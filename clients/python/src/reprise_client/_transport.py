@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 import aiohttp
 
 from ._errors import ErrorCode, OverloadError, RepriseError, RequestTooLargeError
+from ._json import decode_json
 
 ATTEMPT_TIMEOUT_SECONDS = 15.0
 MIN_BACKOFF_SECONDS = 0.02
@@ -36,14 +37,6 @@ CONNECT_CODES: dict[str, ErrorCode] = {
 }
 
 Result = TypeVar("Result")
-_encoder = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
-
-
-def encode_json(value: object) -> bytes:
-    try:
-        return _encoder.encode(value).encode()
-    except (TypeError, ValueError, RecursionError) as error:
-        raise RepriseError("invalid_argument", f"the request has no JSON encoding: {error}") from error
 
 
 def compute_backoff(attempt_count: int) -> float:
@@ -104,7 +97,7 @@ class Transport:
 
     async def call_method(self, method: str, body: bytes, deadline: float) -> Any:
         async with limit_attempt(deadline), await self._post_body(method, "application/json", body) as response:
-            return json.loads(await response.read())
+            return decode_json(await response.read())
 
     async def stream_messages(self, method: str, body: bytes) -> AsyncGenerator[Any, None]:
         """Yields messages until it raises a RepriseError. The attempt timeout applies to each message."""
@@ -114,7 +107,7 @@ class Transport:
             while True:
                 async with limit_attempt(math.inf):
                     flags, byte_count = FRAME_HEADER.unpack(await response.content.readexactly(FRAME_HEADER.size))
-                    message = json.loads(await response.content.readexactly(byte_count))
+                    message = decode_json(await response.content.readexactly(byte_count))
                 if flags & END_OF_STREAM_FLAG:
                     raise decode_connect_error(message.get("error", {"code": "unavailable", "message": "the node ended the stream"}))
                 yield message

@@ -2,6 +2,8 @@
 package main
 
 import (
+	"encoding/json"
+
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 )
@@ -42,7 +44,12 @@ func sendPayment(tx *reprise.Tx, _ struct{}) (int64, error) {
 	return amounts.Key(tx.ID()).Receive(tx).Value, nil
 }
 
+// describeInput returns the text of input as a string too, which no client can change.
+func describeInput(_ *reprise.Tx, input json.RawMessage) ([]any, error) {
+	return []any{input, string(input)}, nil
+}
+
 func main() {
-	reprise.Serve(append(settlement.Programs,
+	reprise.Serve(append(settlement.Programs, reprise.NewProgram("describe", describeInput),
 		reprise.NewProgram("store", storeRecord), reprise.NewProgram("receive", receiveAmount), reprise.NewProgram("pay", sendPayment))...)
 }
