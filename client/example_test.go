@@ -75,12 +75,12 @@ func ExampleClient_StartAsync() {
 }
 
 func ExampleClient_WatchOutcomes() {
-	cursors := make([]uint64, cluster.GetGroupCount()) // Store these to resume after a restart.
+	var cursors []uint64 // Store these to resume after a restart.
 	var mutex sync.Mutex
 	err := cluster.WatchOutcomes(context.Background(), client.WatchOptions{Cursors: cursors}, func(batch client.OutcomeBatch) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		for len(cursors) <= batch.Group { // A resize has added groups.
+		for len(cursors) < max(cluster.GetGroupCount(), batch.Group+1) { // A resize can add groups.
 			cursors = append(cursors, 0)
 		}
 		for _, transaction := range batch.Transactions {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -16,8 +15,8 @@ import (
 
 // WatchOptions selects the outcomes that WatchOutcomes delivers. The zero value selects all history.
 type WatchOptions struct {
-	// Cursors is empty, or holds for each group the Cursor of the last batch that was processed, or 0. It may omit
-	// the groups that were added since.
+	// Cursors is empty for a new consumer. Otherwise it holds for each group the Cursor of the last batch that was
+	// processed, or 0. It may omit the groups that were added since.
 	Cursors []uint64
 	// FromLatest skips the outcomes that precede each group's stream. It excludes Cursors.
 	FromLatest bool
@@ -53,13 +52,13 @@ type OutcomeBatch struct {
 // are concurrent. callback may keep the batch, and a slow callback slows only its group's stream.
 // The streams of added groups begin by themselves, so Group can exceed an earlier result of GetGroupCount.
 //
-// A watch of all history omits the groups that are already retired. Any other fails with ErrFailedPrecondition if a group
-// was retired before its final batch was processed.
+// A watch without Cursors omits the groups that are already retired. It fails with ErrFailedPrecondition if any other
+// group is retired before its final batch is processed.
 func (c *Client) WatchOutcomes(ctx context.Context, options WatchOptions, callback func(OutcomeBatch) error) error {
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
 	groupCount := c.GetGroupCount()
-	hasPosition := options.FromLatest || slices.ContainsFunc(options.Cursors, func(cursor uint64) bool { return cursor != 0 })
+	hasPosition := options.FromLatest || len(options.Cursors) > 0
 	if options.FromLatest || len(options.Cursors) > groupCount {
 		groupCount = c.router.RefreshShardMap(ctx).GetGroupCount()
 	}
@@ -103,8 +102,7 @@ func (c *Client) WatchOutcomes(ctx context.Context, options WatchOptions, callba
 		for group := streamCount.Load(); group < int64(groupCount); group = streamCount.Load() {
 			if streamCount.CompareAndSwap(group, group+1) {
 				// The first batches can announce groups that were retired before the call.
-				isAddedSinceCursors := len(options.Cursors) > 0 && int(group) >= len(options.Cursors)
-				failsIfRetired := hasPosition || isAddedSinceCursors || establishedCount.Load() == int64(len(cursors))
+				failsIfRetired := hasPosition || establishedCount.Load() == int64(len(cursors))
 				streams.Go(func() error { return runStream(int(group), failsIfRetired) })
 			}
 		}

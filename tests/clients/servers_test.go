@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/localcluster"
 )
@@ -62,11 +64,30 @@ func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		p.overloaded.submitStarts(writer, body)
 	case fault == "/refuse-retry" && isRetry:
 		http.Error(writer, "the token has expired", http.StatusUnauthorized)
+	case fault == "/retire-groups" && bytes.Contains(body, []byte(`"fails_if_retired":true`)):
+		http.Error(writer, `{"code":"failed_precondition","details":[{"type":"reprise.v1.Error"}]}`, http.StatusBadRequest)
+	case fault == "/slow-link":
+		p.forwarder.ServeHTTP(slowWriter{writer}, request)
 	case method == "Submit":
 		p.forwardSubmit(writer, request, body, fault, isRetry)
 	default:
 		p.forwarder.ServeHTTP(writer, request)
 	}
+}
+
+// slowWriter sends at most 20 kB per second.
+type slowWriter struct{ http.ResponseWriter }
+
+func (w slowWriter) Write(data []byte) (byteCount int, err error) {
+	for chunk := range slices.Chunk(data, 1000) {
+		time.Sleep(time.Duration(len(chunk)) * 50 * time.Microsecond)
+		if _, err := w.ResponseWriter.Write(chunk); err != nil {
+			return byteCount, err
+		}
+		w.ResponseWriter.(http.Flusher).Flush()
+		byteCount += len(chunk)
+	}
+	return byteCount, nil
 }
 
 func (p *proxy) forwardSubmit(writer http.ResponseWriter, request *http.Request, body []byte, fault string, isRetry bool) {

@@ -144,7 +144,7 @@ func TestResizeUnderLoadKeepsOutcomesListsAndBackups(t *testing.T) {
 	h.runClusterCommand(true, "is retired", "retire", "1")
 	h.runClusterCommand(true, "healthy", "status", "--wait")
 	h.requireListedOnce(contracts)
-	for _, cursors := range [][]uint64{cursors, {0}} {
+	for _, cursors := range [][]uint64{cursors, {0}, {0, 0}} {
 		err = h.client.WatchOutcomes(h.ctx, client.WatchOptions{Cursors: cursors}, func(client.OutcomeBatch) error { return nil })
 		if !errors.Is(err, client.ErrFailedPrecondition) || !strings.Contains(err.Error(), "group 1 was retired") {
 			t.Fatalf("the cursors %v from before the resize have the error %v, expected one that names group 1", cursors, err)

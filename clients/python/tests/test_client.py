@@ -1,6 +1,7 @@
 """tests/clients runs these tests with the installed package, and provides the cluster, its proxy and the bank."""
 
 import asyncio
+import itertools
 import json
 import math
 import os
@@ -10,6 +11,7 @@ from collections.abc import Awaitable
 from contextlib import aclosing
 from decimal import Decimal
 from typing import Any
+from unittest.mock import patch
 
 import aiohttp
 
@@ -83,6 +85,34 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await self.require_error(self.client.send_message("py-none", "amounts", "k", None), "invalid_argument")
         await self.client.start_transaction("py-forms", "describe", {7: (None, True, False, 0.5, "\x00")})
         self.assertEqual(json.loads((await self.wait_for_result("py-forms"))[1]), {"7": [None, True, False, 0.5, "\x00"]})
+
+    async def test_waits_and_streams_continue_with_the_next_token(self) -> None:
+        valid = os.environ["REPRISE_TOKEN"]
+        await self.client.start_transaction("py-rotated", "store")
+        waiter = self.create_client(token=itertools.chain(["expired"], itertools.repeat(valid)).__next__)
+        self.assertEqual((await waiter.wait_for_outcome("py-rotated")).status, "committed")
+        reader = self.create_client(token=itertools.chain([valid, "expired"], itertools.repeat(valid)).__next__)
+        async with aclosing(reader.stream_outcomes()) as batches:
+            self.assertEqual(len((await anext(batches)).cursors), 2)
+        await self.require_error(self.create_client(token=lambda: "expired").wait_for_outcome("py-rotated"), "unauthenticated")
+
+    async def test_receives_responses_that_take_longer_than_the_attempt_timeout(self) -> None:
+        slow, record = self.create_faulty_client("slow-link"), {"amount": 0, "text": "x" * 30_000}
+        async with asyncio.timeout(120), aclosing(slow.stream_outcomes(from_latest=True)) as batches:
+            await anext(batches)
+            await self.client.start_transaction("py-slow", "store", record)
+            await self.wait_for_result("py-slow")
+            with patch("reprise_client._transport.ATTEMPT_TIMEOUT_SECONDS", 1):
+                lookup = asyncio.create_task(slow.lookup_transaction("py-slow"))
+                while record not in [outcome.result for outcome in (await anext(batches)).transactions]:
+                    pass
+                self.assertEqual((await lookup).result, record)
+
+    async def test_resumption_at_zero_cursors_reports_a_retired_group(self) -> None:
+        retired = self.create_faulty_client("retire-groups")
+        await self.require_error(anext(retired.stream_outcomes(cursors=[0, 0])), "failed_precondition")
+        async with aclosing(retired.stream_outcomes()) as batches:
+            await anext(batches)
 
     async def test_reports_refusals(self) -> None:
         id = "py-refused"

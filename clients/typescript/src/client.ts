@@ -143,7 +143,7 @@ export class Client {
     const groupCount = cursors.length || Number(topology.shard_map?.group_count ?? knownCount);
     yield* mergeStreams(groupCount, (group) => {
       const position = { cursor: cursors[group] ?? 0n, from_latest: fromLatest && group < groupCount };
-      const failsIfRetired = group >= groupCount || cursors.some((cursor) => cursor > 0n);
+      const failsIfRetired = group >= groupCount || cursors.length > 0;
       const request = { group, ...position, include_audit: includeAudit, follows_added_groups: true, fails_if_retired: failsIfRetired };
       return new GroupStream<Result>(this.#transport, request, this.#timeoutMs);
     });
@@ -167,9 +167,15 @@ export class Client {
     this.#longPollCount++;
     try {
       return await this.#runQuery("Wait", { id, timeout_ms: Math.ceil(Math.min(remainingMs, LONG_POLL_MS, timeoutMs / 2)) }, { timeoutMs });
+    } catch (error) {
+      if (convertError(error).code !== "unauthenticated") {
+        throw error;
+      }
     } finally {
       this.#longPollCount--;
     }
+    // A node ends a long poll when its token expires. A look-up shows at once whether there is a valid one.
+    return this.lookupTransaction(id, { timeoutMs });
   }
 
   async #submitWrite(

@@ -1,5 +1,6 @@
 // The outcome stream.
 
+import { convertError } from "./errors.js";
 import { encodeJson } from "./json.js";
 import type { Transport } from "./transport.js";
 import type { Outcome, OutcomeBatch } from "./types.js";
@@ -29,7 +30,12 @@ export class GroupStream<Result> {
   ) {}
 
   async readBatch(): Promise<GroupBatch<Result>> {
-    const batch = await this.transport.retryQuery(() => this.#readMessage(), performance.now() + this.timeoutMs, this.#controller.signal);
+    const retryRead = () =>
+      this.transport.retryQuery(() => this.#readMessage(), performance.now() + this.timeoutMs, this.#controller.signal);
+    // A node ends a stream when its token expires. With a valid one, the first batch of the next stream arrives at once.
+    const batch = await retryRead().catch((error) =>
+      convertError(error).code === "unauthenticated" ? retryRead() : Promise.reject(error),
+    );
     this.request.cursor = batch.cursor;
     this.request.from_latest = false;
     this.request.fails_if_retired = true;

@@ -9,6 +9,7 @@ import { convertError, type ErrorCode, OverloadError, RepriseError, RequestTooLa
 import { decodeJson } from "./json.js";
 import type { ClientOptions } from "./types.js";
 
+/** An attempt ends after this time without data. On a slow link, it may take longer in all. */
 const ATTEMPT_TIMEOUT_MS = 15_000;
 const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 1000;
@@ -122,7 +123,7 @@ export class Transport {
 
   async callMethod<Response>(method: string, body: string, deadline: number): Promise<Response> {
     const controller = new AbortController();
-    const timer = setTimeout(() => controller.abort(), computeDelayMs(deadline, ATTEMPT_TIMEOUT_MS));
+    const timer = setTimeout(() => controller.abort(), computeDelayMs(deadline, MAX_TIMER_MS));
     try {
       return decodeJson(await text(await this.#postBody(method, "application/json", body, controller.signal)));
     } finally {

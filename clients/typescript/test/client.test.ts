@@ -97,6 +97,24 @@ describe("Client", { concurrency: true }, () => {
     assert.equal((await describeInput("ts-forms", [new Leg(), new Date(0), 1e20]))[1], '[{"port":70},"1970-01-01T00:00:00.000Z",1e+20]');
   });
 
+  test("continues waits and streams with the next token", async () => {
+    const createRotatingClient = (...tokens: string[]) => createClient({ token: () => tokens.shift() ?? REPRISE_TOKEN });
+    await startStore(client, "ts-rotated");
+    assert.equal((await createRotatingClient("expired").waitForOutcome("ts-rotated")).status, "committed");
+    const batches = createRotatingClient(REPRISE_TOKEN, "expired").streamOutcomes();
+    assert.equal((await batches.next()).value?.cursors.length, 2);
+    await batches.return();
+    await assert.rejects(createClient({ token: () => "expired" }).waitForOutcome("ts-rotated"), { code: "unauthenticated" });
+  });
+
+  test("reports a retired group to a resumption at zero cursors", async () => {
+    const retired = createFaultyClient("retire-groups");
+    await assert.rejects(retired.streamOutcomes({ cursors: [0n, 0n] }).next(), { code: "failed_precondition" });
+    const batches = retired.streamOutcomes();
+    await batches.next();
+    await batches.return();
+  });
+
   test("reports refusals", async () => {
     const id = "ts-refused";
     await assert.rejects(startStore(createClient({ token: "wrong" }), id), { code: "unauthenticated" });

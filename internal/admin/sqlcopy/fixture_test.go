@@ -79,6 +79,9 @@ func (c *fakeCluster) WatchOutcomes(ctx context.Context, options client.WatchOpt
 	for group, cursor := range options.Cursors {
 		streams.Go(func() error {
 			if c.GetTopology().Groups[group].GetIsRetired() {
+				if cursor != outcomecursor.Final {
+					return fmt.Errorf("%w: group %d was retired", client.ErrFailedPrecondition, group)
+				}
 				return callback(client.OutcomeBatch{Group: group, Cursor: outcomecursor.Final, IsFinal: true})
 			}
 			for contexttime.Sleep(ctx, time.Millisecond) {

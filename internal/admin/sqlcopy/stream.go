@@ -32,7 +32,6 @@ func (e *exporter) copyStreams(ctx context.Context, cluster Cluster, positions [
 	options := client.WatchOptions{IncludeAudit: true, IncludeHeartbeats: true}
 	var writers []*streamWriter
 	var groupNames []string
-	hasBatch := make([]bool, len(positions))
 	for group, start := range positions {
 		writer := &streamWriter{
 			target: e.database, claim: state.claim, group: group, tasks: tasks, slots: semaphore.NewWeighted(maxConcurrentSegments),
@@ -47,12 +46,6 @@ func (e *exporter) copyStreams(ctx context.Context, cluster Cluster, positions [
 		err := watchdog.stopWatching(cluster.WatchOutcomes(streamContext, options, func(batch client.OutcomeBatch) error {
 			if groupCount := max(batch.GroupCount, batch.Group+1); groupCount > len(writers) {
 				return fmt.Errorf("the cluster has grown from %d to %d groups", len(writers), groupCount)
-			}
-			// A running group begins with an empty batch, so this one has been retired with all its outcomes unread.
-			isUnread := batch.IsFinal && !hasBatch[batch.Group] && positions[batch.Group].cursor == 0
-			hasBatch[batch.Group] = true
-			if isUnread {
-				return newPermanentError("group %d was retired before its outcomes were copied, so %s", batch.Group, newSchemaAdvice)
 			}
 			if batch.IsFinal {
 				final := &segment{end: position{batch.Cursor, finalWatermark.UnixMicro()}}

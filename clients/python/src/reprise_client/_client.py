@@ -174,7 +174,7 @@ class Client:
 
         def open_stream(group: int) -> GroupStream:
             request = {"group": group, "include_audit": include_audit, "follows_added_groups": True}
-            request["fails_if_retired"] = any(first_cursors) or group >= len(first_cursors)
+            request["fails_if_retired"] = bool(cursors) or group >= len(first_cursors)
             if group < len(first_cursors):
                 request.update(cursor=first_cursors[group], from_latest=from_latest)
             return GroupStream(self._transport, request, self._timeout_ms / 1000)
@@ -195,8 +195,14 @@ class Client:
         if self._long_polls.locked():
             return await self.lookup_transaction(id, timeout_ms=timeout_ms)
         poll_ms = math.ceil(min(remaining_seconds * 1000, LONG_POLL_SECONDS * 1000, timeout_ms / 2))
-        async with self._long_polls:
-            return decode_transaction(await self._run_query("Wait", {"id": id, "timeout_ms": poll_ms}, timeout_ms))
+        try:
+            async with self._long_polls:
+                return decode_transaction(await self._run_query("Wait", {"id": id, "timeout_ms": poll_ms}, timeout_ms))
+        except RepriseError as error:
+            if error.code != "unauthenticated":
+                raise
+        # A node ends a long poll when its token expires. A look-up shows at once whether there is a valid one.
+        return await self.lookup_transaction(id, timeout_ms=timeout_ms)
 
     async def _submit_write(self, kind: str, request: dict[str, object], timeout_ms: float | None) -> WriteResult:
         body = encode_json({name: value for name, value in request.items() if value is not (ABSENT if name in PAYLOAD_FIELDS else None)})

@@ -21,7 +21,13 @@ class GroupStream:
         self._messages: AsyncGenerator[Any, None] | None = None
 
     async def read_batch(self) -> Any:
-        batch = await self._transport.retry_query(self._read_message, time.monotonic() + self._timeout)
+        try:
+            batch = await self._transport.retry_query(self._read_message, time.monotonic() + self._timeout)
+        except RepriseError as error:
+            if error.code != "unauthenticated":
+                raise
+            # A node ends a stream when its token expires. With a valid one, the first batch of the next stream arrives at once.
+            batch = await self._transport.retry_query(self._read_message, time.monotonic() + self._timeout)
         self._request.update(cursor=batch["cursor"], from_latest=False, fails_if_retired=True)
         return batch
 

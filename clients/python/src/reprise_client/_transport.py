@@ -77,6 +77,27 @@ async def limit_attempt(deadline: float) -> AsyncIterator[None]:
         raise RepriseError("outcome_unknown", f"no valid response: {type(error).__name__} {error}") from error
 
 
+async def read_bytes(response: aiohttp.ClientResponse, byte_count: int | None = None, deadline: float = math.inf) -> bytes:
+    """Reads `byte_count` bytes, or else the whole body. The attempt timeout applies to each chunk, because the link may be slow."""
+    data = bytearray()
+    while byte_count is None or len(data) < byte_count:
+        async with limit_attempt(deadline):
+            chunk = await (response.content.readany() if byte_count is None else response.content.read(byte_count - len(data)))
+            if not chunk and byte_count is not None:
+                raise EOFError(f"the response ended after {len(data)} of {byte_count} bytes")
+        if not chunk:
+            break
+        data += chunk
+    return bytes(data)
+
+
+def decode_response(data: bytes) -> Any:
+    try:
+        return decode_json(data)
+    except ValueError as error:
+        raise RepriseError("outcome_unknown", f"no valid response: {error}") from error
+
+
 class Transport:
     """Calls RepriseService at one address. Every deadline is a value of time.monotonic."""
 
@@ -90,24 +111,25 @@ class Transport:
         self._token = token
         # Without a connection limit, streams and long polls cannot block writes.
         connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca_file) if ca_file else True)
-        self._session = aiohttp.ClientSession(connector=connector)
+        self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
 
     async def close(self) -> None:
         await self._session.close()
 
     async def call_method(self, method: str, body: bytes, deadline: float) -> Any:
-        async with limit_attempt(deadline), await self._post_body(method, "application/json", body) as response:
-            return decode_json(await response.read())
+        async with limit_attempt(deadline):
+            response = await self._post_body(method, "application/json", body)
+        async with response:
+            return decode_response(await read_bytes(response, deadline=deadline))
 
     async def stream_messages(self, method: str, body: bytes) -> AsyncGenerator[Any, None]:
-        """Yields messages until it raises a RepriseError. The attempt timeout applies to each message."""
+        """Yields messages until it raises a RepriseError."""
         async with limit_attempt(math.inf):
             response = await self._post_body(method, "application/connect+json", FRAME_HEADER.pack(0, len(body)) + body)
         async with response:
             while True:
-                async with limit_attempt(math.inf):
-                    flags, byte_count = FRAME_HEADER.unpack(await response.content.readexactly(FRAME_HEADER.size))
-                    message = decode_json(await response.content.readexactly(byte_count))
+                flags, byte_count = FRAME_HEADER.unpack(await read_bytes(response, FRAME_HEADER.size))
+                message = decode_response(await read_bytes(response, byte_count))
                 if flags & END_OF_STREAM_FLAG:
                     raise decode_connect_error(message.get("error", {"code": "unavailable", "message": "the node ended the stream"}))
                 yield message
