@@ -71,7 +71,7 @@ func TestFetchReportsAFailureOnlyIfItIsCertain(t *testing.T) {
 		"202 without a body":           {"idempotent", 0, beginWith(newReply(202, ""), 202), success, 2},
 		"ignored 202":                  {"notifications", 0, script{queued}, "price 0", 1},
 		"byte order mark":              {"once", 0, script{newReply(200, "\uFEFF"+`{"price":7}`)}, success, 1},
-		"ignored invalid UTF-8":        {"once", 0, script{newReply(200, "{\"price\":7,\"name\":\"\xf6\"}")}, success, 1},
+		"invalid UTF-8":                {"once", 0, script{newReply(200, "{\"price\":7,\"name\":\"\xf6\"}")}, "undecodable_reply", 1},
 		"null for a number":            {"once", 0, script{newReply(200, `{"price":null}`)}, "undecodable_reply", 1},
 		"empty body":                   {"once", 0, script{newReply(200, "")}, "undecodable_reply", 1},
 		"null body":                    {"once", 0, script{newReply(200, "null\n")}, "undecodable_reply", 1},

@@ -17,7 +17,8 @@ type input struct {
 }
 
 type quote struct {
-	Price int `json:"price"`
+	Price int    `json:"price"`
+	Name  string `json:"name,omitempty"`
 }
 
 // The request is the transaction's ID.
