@@ -190,6 +190,11 @@ func TestConsoleRequiresTheScopeInspect(t *testing.T) {
 	signIn(issueToken(token.Administer, time.Second))
 	b.waitForTexts("#sign-in-error", "expired at")
 	b.waitForCount("main *", 0)
+	// The expiry interrupts a call in progress, with a status that lets a client repeat it with a newer token.
+	b.requireCleanLog(baseURL, "status of 401", "status of 403", "status of 503")
+	b.mutex.Lock()
+	b.requestErrors = nil
+	b.mutex.Unlock()
 
 	validToken := issueToken(token.Inspect, time.Hour)
 	signIn(" " + validToken + " ")
