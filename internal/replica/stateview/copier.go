@@ -167,6 +167,8 @@ func (c *Copier) CopyRunnable(numbers []uint64) (runnable []Transaction) {
 type Receiver struct {
 	Transaction
 	MessageIndex int
+	// RowBytes is GetByteCount of the complete copy.
+	RowBytes int
 }
 
 // PredictReceivers returns the suspended transactions that messages would resume if they were applied now, by an entry
@@ -174,8 +176,9 @@ type Receiver struct {
 func (c *Copier) PredictReceivers(messages []*enginepb.Message, backlogAllowance int) []Receiver {
 	receivers, budget, index := make([]Receiver, 0, len(messages)), maxCopiedBytes, 0
 	prediction := newPrediction(backlogAllowance, func(t Transaction) {
+		rowBytes := t.GetByteCount()
 		c.detachWithinBudget(&t, &budget)
-		receivers = append(receivers, Receiver{t, index})
+		receivers = append(receivers, Receiver{t, index, rowBytes})
 	})
 	c.state.ReadAheadReceivers(messages[min(len(messages), engine.PrefetchBatchSize):])
 	for index = range messages {

@@ -276,6 +276,7 @@ func (a *Controller) proposeMessage(w *write) {
 	}
 	batch := a.reserveCommand(w, w.byteCount)
 	batch.entry.Messages, batch.messages = append(batch.entry.Messages, w.message), append(batch.messages, w)
+	a.Proposals.AddRowBytes(w.receiverBytes)
 	// Apply would void the predicted step if it preceded the message in the log.
 	a.Steps.ConfirmRun(w.prediction)
 }

@@ -170,6 +170,7 @@ func (a *Controller) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) 
 			a.validateMessage(w, newest)
 		}
 		for ; len(receivers) > 0 && receivers[0].MessageIndex == i; receivers = receivers[1:] {
+			w.receiverBytes += receivers[0].RowBytes
 			if rejection == nil {
 				a.predictReceiver(w, newest, &receivers[0].Transaction)
 			}

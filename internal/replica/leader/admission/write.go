@@ -60,6 +60,8 @@ type write struct {
 	digest            messageDigest
 	contentDigest     uint64
 	hasEndedRecipient bool
+	// receiverBytes is the size of the rows of the probable receivers.
+	receiverBytes int
 	// prediction is the last of the runs that rest on the message, or nil.
 	prediction *steps.Run
 	// overload is the load at admission. The look-up decides whether it refuses the message.

@@ -14,6 +14,8 @@ import (
 const (
 	// EntryTargetBytes is the size at which an entry is sealed. One command can add about 1 MiB more.
 	EntryTargetBytes = 192 << 10
+	// maxEntryRowBytes is the size of the rows at which an entry is sealed, since Apply keeps all its rows in memory.
+	maxEntryRowBytes = 8 << 20
 	// CommandOverheadBytes is charged for each command, which bounds their number in an entry.
 	CommandOverheadBytes = 64
 	MaxUnappliedEntries  = 12
@@ -47,6 +49,7 @@ type Queue struct {
 type proposal struct {
 	entry                   enginepb.Entry
 	byteCount, commandCount int
+	rowBytes                int
 	callbacks               []func(isApplied bool)
 	proposeTime             time.Duration
 }
@@ -58,7 +61,7 @@ func NewQueue(loop platform.Loop, batchInterval time.Duration) *Queue {
 
 // ReserveEntry returns the entry to which the caller adds one command of about byteCount bytes.
 func (q *Queue) ReserveEntry(byteCount int) *enginepb.Entry {
-	if q.open != nil && q.open.byteCount >= EntryTargetBytes {
+	if q.open != nil && (q.open.byteCount >= EntryTargetBytes || q.open.rowBytes >= maxEntryRowBytes) {
 		q.SealEntry()
 	}
 	if q.open == nil {
@@ -69,6 +72,9 @@ func (q *Queue) ReserveEntry(byteCount int) *enginepb.Entry {
 	q.queuedBytes += byteCount + CommandOverheadBytes
 	return &q.open.entry
 }
+
+// AddRowBytes takes the size of the rows that the last command will load.
+func (q *Queue) AddRowBytes(byteCount int) { q.open.rowBytes += byteCount }
 
 // ReserveEntryWithCallback is ReserveEntry. done gets true once the entry is applied, or false if the term ends first.
 func (q *Queue) ReserveEntryWithCallback(byteCount int, done func(isApplied bool)) *enginepb.Entry {
