@@ -52,12 +52,15 @@ func TestInvalidTimeoutsWithMarginDoNotStopReplica(t *testing.T) {
 			entry.Starts = []*enginepb.Start{{Id: "sleeping", Deployment: 1, Duration: 10,
 				Step: &enginepb.Step{Progress: wire.Encode(&programpb.Step{Operations: operations})}}}
 			c.runUntilIdle()
-			if number, _ := c.states[0].home.FindTransactionNumber("sleeping"); len(c.states[0].home.FindTransaction(number).Record) > 0 {
+			expectedCode := abortcode.Deadline
+			if len(operations) > 1 {
+				expectedCode = abortcode.WorkerCrash
+			} else if len(c.getRecord("sleeping")) > 0 {
 				t.Error("the operation has timed out although no time has elapsed")
 			}
 			c.next[0].ElapsedTime = 10
 			c.runUntilIdle()
-			c.requireOutcome("sleeping", abortcode.Deadline)
+			c.requireOutcome("sleeping", expectedCode)
 			if count := c.states[0].shared.Root.MonotonicTimerCount; count != 0 {
 				t.Errorf("MonotonicTimerCount is %d, expected 0", count)
 			}

@@ -121,6 +121,7 @@ func TestFollowUpReservesWhatItsParentHasNotPassedOn(t *testing.T) {
 					return nil
 				}
 				reservation := &programpb.Operation{Kind: progress.OperationReserve, Address: address, Amount: predecessorHoldCount - 1}
+				sleep.Id = 1
 				return wire.Encode(&programpb.Step{Operations: []*programpb.Operation{reservation, sleep}})
 			}
 			c.drawAllowances = func() (control, backlog uint32) { return 1, 1 }

@@ -121,6 +121,10 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.failTransaction(t, abortcode.WorkerCrash, "the worker returned a step with an invalid or repeated address")
 		return
 	}
+	if !step.HasConsecutiveIDs(t.OperationCount) {
+		s.failTransaction(t, abortcode.WorkerCrash, "the worker returned a step whose operations do not have the next IDs")
+		return
+	}
 	t.ForbidsAbort = step.ForbidsAbort
 	t.CancellationDisabled = t.CancellationDisabled || step.CancellationDisabled
 	if step.Held {

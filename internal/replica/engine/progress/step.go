@@ -182,6 +182,16 @@ func (d *Step) HasValidAddresses() bool {
 		(!d.HasContinuation || hasValidFollowUp(d.Completion))
 }
 
+// HasConsecutiveIDs reports whether the operations are numbered from firstID on. Holds and timers are keyed by these IDs.
+func (d *Step) HasConsecutiveIDs(firstID uint32) bool {
+	for i := range d.Operations {
+		if d.Operations[i].ID != firstID+uint32(i) {
+			return false
+		}
+	}
+	return true
+}
+
 // earlierFailureCodes are those with which an SDK that predates Step.is_program_error ends a program.
 var earlierFailureCodes = []string{abortcode.Panic, abortcode.LimitExceeded, abortcode.InvalidArgument}
 
