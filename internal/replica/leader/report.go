@@ -108,6 +108,8 @@ const stallTimeout = 10 * time.Second
 type progressMonitor struct {
 	// description follows the number of items in a report.
 	description string
+	// getCause, unless nil, returns the known cause of a stall, or nil.
+	getCause func() error
 	// getCounts returns the number of waiting items, and a counter of the finished ones.
 	getCounts         func() (waitingCount int, finishedCount uint64)
 	lastFinishedCount uint64
@@ -118,6 +120,7 @@ type progressMonitor struct {
 func (d *dispatcher) newProgressMonitors() []*progressMonitor {
 	gate := d.fetches.GetGate()
 	return []*progressMonitor{
+		{description: "entries wait for the log", getCause: d.proposer.GetRefusal, getCounts: d.proposals.GetProposalCounts},
 		{description: "tasks wait for a worker", getCounts: func() (int, uint64) {
 			taskCount, _ := d.tasks.GetBacklog()
 			return taskCount + d.tasks.GetHeldCount(), d.tasks.GetFinishedCount()
@@ -150,6 +153,9 @@ func (m *progressMonitor) checkProgress() error {
 		return nil
 	}
 	waitingCount, _ := m.getCounts()
-	return fmt.Errorf("%d %s, and none has finished for %v",
-		waitingCount, m.description, m.stallDuration.Round(time.Second))
+	err := fmt.Errorf("%d %s, and none has finished for %v", waitingCount, m.description, m.stallDuration.Round(time.Second))
+	if m.getCause != nil && m.getCause() != nil {
+		return fmt.Errorf("%w: %w", err, m.getCause())
+	}
+	return err
 }

@@ -45,6 +45,8 @@ type Proposer struct {
 	lastProposeTime, lastAuditTime, lastFullAuditTime time.Duration
 	// encoded is reused for each entry.
 	encoded []byte
+	// refusal is the log's error for the last attempt to propose an entry with commands.
+	refusal error
 }
 
 // NewProposer requests the first entry of the term. That entry is a full audit, so that its confirmation covers the
@@ -143,7 +145,8 @@ func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	for len(entry.RandomSeed) < 32 {
 		entry.RandomSeed = binary.LittleEndian.AppendUint64(entry.RandomSeed, p.Loop.Random().Uint64())
 	}
-	if err := p.appendToLog(entry); err != nil {
+	p.refusal = p.appendToLog(entry)
+	if p.refusal != nil {
 		return false
 	}
 	p.Configuration.handleProposed()
@@ -157,6 +160,9 @@ func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	p.lastProposeTime = now
 	return true
 }
+
+// GetRefusal returns nil unless the log refuses the next entry. No later entry can overtake that one.
+func (p *Proposer) GetRefusal() error { return p.refusal }
 
 // HandleApplied returns the proposed entry that has been applied.
 func (p *Proposer) HandleApplied(applied *stateview.AppliedEntry) (proposed *enginepb.Entry) {

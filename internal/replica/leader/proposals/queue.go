@@ -41,7 +41,8 @@ type Queue struct {
 	// replicationDelay is the time from the proposal of the last committed entry to its commit.
 	replicationDelay time.Duration
 	// queuedBytes covers open, sealed and unapplied.
-	queuedBytes int
+	queuedBytes   int
+	proposedCount uint64
 	// separate waits for flushSeparateCommands.
 	separate []func()
 }
@@ -143,6 +144,7 @@ func (q *Queue) FlushEntries(tryPropose func(entry *enginepb.Entry, commandCount
 		}
 		next.proposeTime = now
 		q.unapplied.Push(q.sealed.Pop())
+		q.proposedCount++
 	}
 }
 
@@ -209,6 +211,11 @@ func (q *Queue) hasIdlePipeline() bool {
 }
 
 func (q *Queue) hasUnappliedEntries() bool { return q.unapplied.Len() > 0 }
+
+// GetProposalCounts returns the number of sealed entries that are not yet proposed, and that of the proposed ones in this term.
+func (q *Queue) GetProposalCounts() (waitingCount int, proposedCount uint64) {
+	return q.sealed.Len(), q.proposedCount
+}
 
 // GetQueuedBytes returns the size of the entries that are not yet applied.
 func (q *Queue) GetQueuedBytes() int { return q.queuedBytes }
