@@ -26,7 +26,7 @@ func (h inspectionHarness) submitUntilFinal(batch *reprisev1.SubmitRequest) (res
 	testkit.WaitUntil(h.harness, "every write has a final result", func() bool {
 		response, err := api.Submit(h.ctx, batch)
 		h.requireNoError(err)
-		results = append(response.Starts, response.Cancellations...)
+		results = slices.Concat(response.Starts, response.Cancellations, response.Terminations)
 		for _, result := range results {
 			if result.Error != nil && rpc.IsRetryable(result.Error) {
 				return false

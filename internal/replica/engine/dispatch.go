@@ -11,8 +11,8 @@ import (
 )
 
 func (s *State) receiveChunk(chunk *enginepb.Chunk) {
-	if s.exchange.AcceptChunk(chunk) {
-		s.exchange.DecodeMessageBatches(chunk.Content, nil, func(batch []*exchange.Message) { s.handleGroupMessages(int(chunk.Group), batch) })
+	if content := s.exchange.AcceptChunk(chunk); content != nil {
+		s.exchange.DecodeMessageBatches(content, nil, func(batch []*exchange.Message) { s.handleGroupMessages(int(chunk.Group), batch) })
 	}
 }
 

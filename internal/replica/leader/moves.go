@@ -7,7 +7,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
-	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -15,8 +14,9 @@ import (
 // history, and the target's downloads executables.
 
 const (
-	// historyPageBytes of the history are read at a time.
-	historyPageBytes = 512 << 10
+	// historyPageBytes of the history are read at a time. One block can exceed an entry, so a page is split at updateTargetBytes.
+	historyPageBytes  = 512 << 10
+	updateTargetBytes = 2 << 20
 	// The copy shares the log and a stream with the transactions. It waits while maxUnappliedPages are in the log, or
 	// maxCopyOutboxBytes are unacknowledged.
 	maxUnappliedPages  = 2
@@ -24,10 +24,12 @@ const (
 )
 
 type moveWork struct {
-	// nextSequence precedes the first block that no proposed update of the HistoryCopy with copyNumber has.
+	// nextSequence precedes the first block that has not been read for the HistoryCopy with copyNumber.
 	copyNumber, nextSequence uint64
-	unappliedCount           int
-	isReading                bool
+	// unproposed has the remaining updates of the last page.
+	unproposed     []*enginepb.HandoverUpdate
+	unappliedCount int
+	isReading      bool
 }
 
 func (l *Leader) proposeHandoverUpdate(update *enginepb.HandoverUpdate) {
@@ -41,38 +43,47 @@ func (l *Leader) proposeHandoverUpdate(update *enginepb.HandoverUpdate) {
 	})
 }
 
-// copyHistory begins to read the next page of the state's HistoryCopy, if one is due. A failed read is repeated by a later call.
+// copyHistory proposes the next updates of the state's HistoryCopy, or begins to read its next page, if that is due.
 func (l *Leader) copyHistory() {
 	state, work := l.config.State, &l.moves
 	c := state.GetHandover().GetHistoryCopy()
-	if c == nil || l.isClosed || work.isReading || work.unappliedCount >= maxUnappliedPages || state.IsQuiesced() {
+	if c == nil {
+		work.unproposed = nil
+	}
+	if c == nil || l.isClosed || work.isReading || state.IsQuiesced() {
 		return
 	}
 	if work.copyNumber != c.Number {
-		work.copyNumber, work.nextSequence = c.Number, c.CopiedSequence
+		work.copyNumber, work.nextSequence, work.unproposed = c.Number, c.CopiedSequence, nil
 	}
+	for work.unappliedCount < maxUnappliedPages && state.GetStream(int(c.Target)).UnacknowledgedBytes < maxCopyOutboxBytes {
+		if len(work.unproposed) == 0 {
+			l.readHistoryPage(c)
+			return
+		}
+		update := work.unproposed[0]
+		work.unproposed = slices.Delete(work.unproposed, 0, 1)
+		l.proposeHandoverUpdate(update)
+	}
+}
+
+// readHistoryPage fills moveWork.unproposed, unless all blocks of c have been read. A failed read is repeated by a later call.
+func (l *Leader) readHistoryPage(c *enginepb.HistoryCopy) {
+	work := &l.moves
 	if work.nextSequence >= c.LastSequence {
 		return
 	}
-	if state.GetStream(int(c.Target)).UnacknowledgedBytes >= maxCopyOutboxBytes {
-		return
-	}
 	work.isReading = true
-	selector, update := state.GetHistorySelector(), &enginepb.HandoverUpdate{CopyNumber: c.Number, PreviousSequence: work.nextSequence}
-	maxBlockCount := c.LastSequence - work.nextSequence
-	l.config.History.ReadBlocks(work.nextSequence, historyPageBytes, true, func(blocks []*historypb.Block, _ error) {
+	selector, copyNumber, previousSequence := l.config.State.GetHistorySelector(), c.Number, work.nextSequence
+	maxBlockCount := c.LastSequence - previousSequence
+	l.config.History.ReadBlocks(previousSequence, historyPageBytes, true, func(blocks []*historypb.Block, _ error) {
 		blocks = blocks[:min(uint64(len(blocks)), maxBlockCount)]
 		l.config.Stage.Submit(platform.QueueQuery, func() func() {
-			copied := &historypb.Block{}
-			for _, block := range blocks {
-				selector.AppendCopies(copied, block)
-			}
-			update.CopiedSequence, update.Block = update.PreviousSequence+uint64(len(blocks)), wire.Encode(copied)
+			updates := selector.NewUpdates(copyNumber, previousSequence, blocks, updateTargetBytes)
 			return func() {
 				work.isReading = false
 				if len(blocks) > 0 {
-					work.nextSequence = update.CopiedSequence
-					l.proposeHandoverUpdate(update)
+					work.nextSequence, work.unproposed = previousSequence+uint64(len(blocks)), updates
 					l.copyHistory()
 				}
 			}

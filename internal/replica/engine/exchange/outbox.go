@@ -12,8 +12,10 @@ const (
 	// chunkTargetBytes is the size at which a chunk is sealed before the end of its entry.
 	chunkTargetBytes = 256 << 10
 	// The tags of the fields of enginepb.ChunkContent.
-	chunkClockTag    = 1*wire.TagStride + wire.VarintTag
-	ChunkMessagesTag = 2*wire.TagStride + wire.BytesTag
+	chunkClockTag          = 1*wire.TagStride + wire.VarintTag
+	ChunkMessagesTag       = 2*wire.TagStride + wire.BytesTag
+	chunkFragmentTag       = 3*wire.TagStride + wire.BytesTag
+	chunkIsLastFragmentTag = 4*wire.TagStride + wire.VarintTag
 )
 
 // outgoingChunk holds the encoded messages of the current entry for one group.
@@ -28,8 +30,11 @@ func (s *State) SendMessage(group int, message *Message) {
 		s.localMessages = append(s.localMessages, message)
 		return
 	}
+	offset := len(s.outgoing[group])
 	s.outgoing[group] = message.appendField(s.outgoing[group], ChunkMessagesTag)
-	if len(s.outgoing[group]) >= chunkTargetBytes {
+	if len(s.outgoing[group])-offset > maxUnfragmentedBytes {
+		s.sealFragments(group, offset)
+	} else if len(s.outgoing[group]) >= chunkTargetBytes {
 		s.sealChunk(group)
 	}
 }
@@ -92,21 +97,29 @@ func (s *State) TrimOutbox(acknowledgment *enginepb.Acknowledgment) {
 	}
 }
 
-// AcceptChunk reports whether chunk is the next of its stream, and then advances the stream and the clock.
-func (s *State) AcceptChunk(chunk *enginepb.Chunk) bool {
+// AcceptChunk returns nil unless chunk is the next of its stream. It then advances the stream and the clock, and returns the
+// content for DecodeMessageBatches.
+func (s *State) AcceptChunk(chunk *enginepb.Chunk) (content []byte) {
 	stream := s.Root.Streams[chunk.Group]
 	if chunk.Sequence != stream.LastReceived+1 {
-		return false
+		return nil
 	}
 	stream.LastReceived++
+	content = chunk.Content
 	reader := wire.NewReader(chunk.Content)
 	for reader.Next() {
-		if reader.Tag == chunkClockTag {
+		switch reader.Tag {
+		case chunkClockTag:
 			s.Root.Clock = max(s.Root.Clock, int64(reader.Number))
+		case chunkFragmentTag:
+			var key chunkKey
+			s.fragments.Put(key.encodeKey(int(chunk.Group), chunk.Sequence), reader.Bytes)
+		case chunkIsLastFragmentTag:
+			content = s.takeFragments(int(chunk.Group))
 		}
 	}
 	tables.RequireWellFormed(!reader.IsMalformed)
-	return true
+	return content
 }
 
 // DecodeMessageBatches calls handle for the messages of a chunk's content, which are valid during the call. Unless

@@ -3,6 +3,7 @@
 // Invariants:
 //   - Messages from one group to another arrive exactly once and in order.
 //   - The outbox has exactly the chunks after a stream's last acknowledgment.
+//   - A chunk fits a log entry, whatever the size of a message.
 //   - A message within a group is delivered at the end of its command, never during a call into a role.
 //   - The answer to a barrier follows everything that its group has sent before.
 package exchange
@@ -24,7 +25,9 @@ type State struct {
 	tasks  *tasks.Queue
 
 	// outbox maps a chunkKey to the content of a chunk that is not yet acknowledged.
-	outbox         memory.Table
+	outbox memory.Table
+	// fragments maps the chunkKey of an accepted chunk to its part of a message that is still incomplete.
+	fragments      memory.Table
 	barrierWaiters tables.Set[barrierWaiter]
 	// diversion.go describes these. divertedContents is keyed by sequence.
 	listed           tables.Set[core.Reference]
@@ -56,6 +59,7 @@ func NewState(config Config, registry *tables.Registry) *State {
 	s := &State{Shared: config.Shared, timers: config.Timers, tasks: config.Tasks}
 	s.outgoing = make([]outgoingChunk, s.GroupCount)
 	registry.AddStored("exchange.outbox", &s.outbox)
+	registry.AddStored("exchange.fragments", &s.fragments)
 	registry.AddStored("exchange.barrierWaiters", &s.barrierWaiters)
 	registry.AddStored("exchange.listed", &s.listed)
 	registry.AddStored("exchange.diverted", &s.diverted)

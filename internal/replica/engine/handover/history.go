@@ -123,8 +123,8 @@ func (s *State) GetHistorySelector() *HistorySelector {
 	return s.selector
 }
 
-// AppendCopies adds the selected parts of block to copied, which then shares their memory.
-func (x *HistorySelector) AppendCopies(copied, block *historypb.Block) {
+// appendCopies adds the selected parts of block to copied, which then shares their memory.
+func (x *HistorySelector) appendCopies(copied, block *historypb.Block) {
 	for index, outcome := range slices.Concat(block.Outcomes, block.Copies) {
 		isCopy := index >= len(block.Outcomes)
 		if block.Sequence <= x.copiedSequences[keyspace.GetTransactionShard(outcome.Id)] || isCopy && outcome.OriginGroup == x.target {
@@ -147,11 +147,43 @@ func (x *HistorySelector) AppendCopies(copied, block *historypb.Block) {
 	}
 }
 
+// NewUpdates returns the updates that copy blocks, which follow previousSequence. Each exceeds targetBytes by at most one item.
+// Only the last advances the copy, so the next leader repeats an unfinished page, and the target gets some of its items twice.
+func (x *HistorySelector) NewUpdates(copyNumber, previousSequence uint64, blocks []*historypb.Block, targetBytes int) []*enginepb.HandoverUpdate {
+	copied := &historypb.Block{}
+	for _, block := range blocks {
+		x.appendCopies(copied, block)
+	}
+	var updates []*enginepb.HandoverUpdate
+	var last *enginepb.HandoverUpdate
+	// The concatenation of encoded blocks has the items of all of them.
+	appendItem := func(item *historypb.Block) {
+		if last == nil || len(last.Block) >= targetBytes {
+			last = &enginepb.HandoverUpdate{CopyNumber: copyNumber, PreviousSequence: previousSequence, CopiedSequence: previousSequence}
+			updates = append(updates, last)
+		}
+		last.Block = wire.Append(last.Block, item)
+	}
+	item := &historypb.Block{}
+	appendItem(item) // A page without selected items also advances the copy.
+	for index := range copied.Copies {
+		item.Copies, item.Audits = copied.Copies[index:index+1], copied.Audits[index:index+1]
+		appendItem(item)
+	}
+	item.Copies, item.Audits = nil, nil
+	for index := range copied.Messages {
+		item.Messages = copied.Messages[index : index+1]
+		appendItem(item)
+	}
+	last.CopiedSequence += uint64(len(blocks))
+	return updates
+}
+
 // forwardHistory sends what the present entry has added to the history since the last call.
 func (s *State) forwardHistory() {
 	if s.Root.Handover.GetHistoryCopy() != nil {
 		copied := &historypb.Block{}
-		s.GetHistorySelector().AppendCopies(copied, s.History.TakeNewItems(s.Root))
+		s.GetHistorySelector().appendCopies(copied, s.History.TakeNewItems(s.Root))
 		// A receipt of an earlier format has no shard. In a new block it is a copy for a shard that this group does not own yet.
 		copied.Messages = slices.DeleteFunc(copied.Messages, func(receipt *historypb.MessageReceipt) bool { return receipt.ShardNumber == 0 })
 		s.sendHistory(wire.Encode(copied))

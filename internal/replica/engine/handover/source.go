@@ -160,6 +160,7 @@ func (s *State) exportMove(progress *enginepb.MoveProgress, move *enginepb.Move)
 		s.decideMove(progress, fmt.Sprintf("group %d cannot export the shards %v: %s", s.Group, move.Shards, strconv.QuoteToASCII(err.Error())))
 		return
 	}
+	byteCount += exports[move.Target].SizeVT()
 	progress.RowCount = max(progress.RowCount, uint64(byteCount/bytesPerRow))
 	s.stageExport(move, exports[s.Group])
 	report := s.enterTimedPhase(core.MoveExported)
