@@ -44,6 +44,9 @@ func (r movedRows) CommitMove(commit *handover.Commit) {
 			})
 		})
 	}
+	if int(move.Target) != s.shared.Group {
+		s.channel.RecordMove(move, commit.Export.PublicationSequence)
+	}
 	applyPrefetched(s, commit.Export.MovedHolds, func(batch []*enginepb.MovedHolds) {
 		for _, moved := range batch {
 			s.home.AddPrefetch(moved.Transaction)
@@ -54,6 +57,7 @@ func (r movedRows) CommitMove(commit *handover.Commit) {
 
 func (s *State) adoptRows(commit *handover.Commit) {
 	s.handover.TranslateRows(commit)
+	s.channel.RecordMove(commit.Move, commit.Export.PublicationSequence) // The adopted waiters may be granted a message at once.
 	for _, grant := range commit.Export.Grants {
 		s.exchange.AddDiverted(grant)
 	}

@@ -107,7 +107,9 @@ func (r movedRows) ExportMove(move *enginepb.Move, send func(*exportpb.Batch)) (
 		}
 		numbers = append(numbers, p.Number)
 		if c := p.Transaction.Cancellation; c != nil && len(c.Awaited) == 0 {
-			target.Cancellations = append(target.Cancellations, &enginepb.MovedCancellation{Transaction: p.Number, Cancellation: proto.CloneOf(c)})
+			c = proto.CloneOf(c)
+			c.Cuts = nil // A recently added target does not know which shards have moved since them.
+			target.Cancellations = append(target.Cancellations, &enginepb.MovedCancellation{Transaction: p.Number, Cancellation: c})
 		}
 	})
 	if err := s.checkReservedAmounts(reservedAmounts); err != nil {
@@ -115,9 +117,9 @@ func (r movedRows) ExportMove(move *enginepb.Move, send func(*exportpb.Batch)) (
 	}
 	slices.Sort(numbers)
 	for _, export := range exports {
-		export.Transactions = numbers
+		export.Transactions, export.PublicationSequence = numbers, s.shared.Root.PublicationSequence
 	}
-	target.MonotonicTime, target.PublicationSequence = s.shared.Root.MonotonicTime, s.shared.Root.PublicationSequence
+	target.MonotonicTime = s.shared.Root.MonotonicTime
 	target.Grants = s.selectMovedGrants(shards, false)
 	err := s.exportShards(s.catalog.DescribeCatalog(), shards, s.newShardScanner(shards), func(batch *exportpb.Batch) error {
 		for _, row := range batch.Transactions {

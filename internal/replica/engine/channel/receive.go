@@ -148,11 +148,12 @@ func (s *State) grantMessage(p *holds.Participation, h *holds.Hold, cases []prog
 
 // getAnswerSequence returns GroupMessage.sequence for the grant of m to p.
 func (s *State) getAnswerSequence(p *holds.Participation, m *StoredMessage) uint64 {
-	if !m.isCopy() {
+	if !m.isCopy() && m.Number > s.findLastMove(m.Content.Address).sequence {
 		return m.Number
 	}
-	if c := p.Transaction.Cancellation; c != nil {
-		if cut := core.FindCut(c, s.GetOwner(m.Content.Address)); cut != nil && m.OriginSequence > cut.PublicationSequence {
+	if m.isCopy() && p.Transaction.Cancellation != nil {
+		cut := core.FindCut(p.Transaction.Cancellation, s.GetOwner(m.Content.Address))
+		if cut != nil && m.OriginSequence > s.getLastEarlyPublication(cut, m.Content.Address) {
 			return exchange.LatePublication
 		}
 	}

@@ -242,7 +242,7 @@ func (s *State) HandlePublication(source int, publication *enginepb.TopicMessage
 func (s *State) HasEarlyPublication(c *enginepb.Cancellation, cases []byte) bool {
 	copies := &s.listed.copies
 	for selected := range (&progress.Request{Cases: cases}).VisitCases {
-		lastSequence := core.FindCut(c, s.GetOwner(selected.Address)).GetPublicationSequence()
+		lastSequence := s.getLastEarlyPublication(core.FindCut(c, s.GetOwner(selected.Address)), selected.Address)
 		item, exists := copies.SeekKey(s.HashAddress(selected.Address), uint64(selected.AfterSequence)+1)
 		for ; exists && item.rank <= lastSequence; item, exists = copies.Seek(item.getSuccessor()) {
 			s.UsedWork++
@@ -260,7 +260,7 @@ func (s *State) HasUnsentPublication(home int, requested *progress.Request, cut 
 		var list enginepb.Subscribers
 		s.subscribers.Read(c.Address, &list)
 		if slices.ContainsFunc(list.Subscribers, func(subscriber *enginepb.Subscriber) bool {
-			return int(subscriber.Group) == home && subscriber.NextSequence != 0 && subscriber.NextSequence <= cut.PublicationSequence
+			return int(subscriber.Group) == home && subscriber.NextSequence != 0 && subscriber.NextSequence <= s.getLastEarlyPublication(cut, c.Address)
 		}) {
 			return true
 		}
