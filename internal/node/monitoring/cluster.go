@@ -1,6 +1,7 @@
 package monitoring
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -155,11 +156,23 @@ func (c *clusterMonitor) getStatus() *reprisev1.ClusterStatus {
 		requests.Go(func() { status.Groups[index] = group.getReport() })
 	}
 	requests.Wait()
+	for _, group := range status.Groups {
+		activity.AddIncrease(status.Activity, nil, group.Activity)
+	}
+	// A group that a resize has only announced serves nothing, and its machines may never start.
+	groupCount := cmp.Or(int(c.getTopology().ShardMap.GetGroupCount()), len(c.getTopology().Groups))
+	isAnnounced := func(group *reprisev1.GroupReport) bool { return int(group.Group) >= groupCount }
+	status.Groups = slices.DeleteFunc(status.Groups, func(group *reprisev1.GroupReport) bool {
+		return isAnnounced(group) && !slices.ContainsFunc(group.Replicas, func(replica *reprisev1.ReplicaReport) bool { return replica.State != nil })
+	})
 	reportDifferentEndpoints(status.Groups)
 	reportDifferentConfigurations(status.Groups)
 	for _, group := range status.Groups {
-		status.Health = max(status.Health, group.Health)
-		activity.AddIncrease(status.Activity, nil, group.Activity)
+		health := group.Health
+		if isAnnounced(group) {
+			health = min(health, reprisev1.Health_HEALTH_DEGRADED)
+		}
+		status.Health = max(status.Health, health)
 	}
 	return status
 }

@@ -1,0 +1,17 @@
+# An abandoned growth left the status unavailable
+
+Found by an independent test, by a model. `cluster resize` announced a group whose machines never started. From then on `cluster status` said unavailable,
+although every request worked, and no command could undo that.
+
+## Cause
+
+The status assessed every group with addresses, also one that the shard map did not have yet.
+
+## Fix
+
+Such a group is omitted while none of its nodes answers, and otherwise makes the cluster at most degraded. Stopping its machines is the way back.
+The announcement stays, because routers only ever add groups; a later resize uses it, and `cluster replace` changes its addresses.
+
+## Test
+
+`TestAnnouncedGroupWithoutMachinesLeavesTheClusterHealthy` (real processes). The fix costs nothing.
