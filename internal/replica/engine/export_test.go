@@ -210,7 +210,8 @@ func TestRowsCoverEveryField(t *testing.T) {
 			"monotonic_timer_count overdue_transaction_count cancellation_count " +
 			"placement handover"}, // Like a restore, an export ends an unfinished resize.
 		// TestSealAwaitsEachPartOfAMove shows that progress and precopy are absent. The next resize repeats the rest.
-		{&enginepb.Handover{}, &exportpb.Header{}, "progress precopy move_number history_copy required_digests deployment_source stored_digests"},
+		{&enginepb.Handover{}, &exportpb.Header{}, "progress precopy move_number history_copy required_digests deployment_source stored_digests " +
+			"may_exceed_shares"}, // A sealed group has no request in flight.
 		{&enginepb.Deployment{}, &exportpb.Deployment{}, "paused open_transaction_count held_transaction_count"},
 		{&enginepb.Restoration{}, &exportpb.Restoration{}, "predecessors"},
 		{&enginepb.HeldEndpoint{}, &exportpb.HeldEndpoint{}, ""},
