@@ -167,6 +167,17 @@ func TestSQLCopyBeginsOnExpiredHistoryAndRefusesGaps(t *testing.T) {
 	h.requireExporterFailure("a restore creates a new cluster")
 }
 
+// readManualQueries returns the matches of the blocks of SQL in docs/sql.md.
+func (h syncHarness) readManualQueries(replacer *strings.Replacer) [][]string {
+	manual, err := os.ReadFile("../../docs/sql.md")
+	h.requireNoError(err)
+	queries := regexp.MustCompile("(?s)```sql\n(.*?);\n```").FindAllStringSubmatch(replacer.Replace(string(manual)), -1)
+	if len(queries) != 4 {
+		h.Fatalf("docs/sql.md has %d queries, expected 4", len(queries))
+	}
+	return queries
+}
+
 func TestSQLOfTheManualWithOnlyTheScopeInspect(t *testing.T) {
 	t.Parallel()
 	h := startSyncHarness(t, localcluster.Config{GroupCount: 2, Secure: true})
@@ -197,13 +208,8 @@ func TestSQLOfTheManualWithOnlyTheScopeInspect(t *testing.T) {
 	h.startExporter(append(credentialFlags, "--schema=latest", "--from-latest")...)
 	h.requireReconciliation("reprise")
 
-	manual, err := os.ReadFile("../../docs/sql.md")
-	h.requireNoError(err)
 	times := strings.NewReplacer("'2027-01-01 Europe/Amsterdam'", formatSQLTime(periodStart), "'2027-02-01 Europe/Amsterdam'", formatSQLTime(periodEnd))
-	queries := regexp.MustCompile("(?s)```sql\n(.*?);\n```").FindAllStringSubmatch(times.Replace(string(manual)), -1)
-	if len(queries) != 4 {
-		t.Fatalf("docs/sql.md has %d queries, expected 4", len(queries))
-	}
+	queries := h.readManualQueries(times)
 	h.database.RequireRows("SELECT timestamptz '2027-02-01 Europe/Amsterdam'", "2027-01-31 23:00:00+00")
 	h.database.RequireRows("SELECT transaction_id, program, delta, balance FROM ("+queries[0][1]+") AS statement", "d-2|deposit|200|1200", "d-4|deposit|30|1230")
 	h.database.RequireRows(queries[1][1], "acme|1230", "other|50")

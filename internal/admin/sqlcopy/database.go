@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
@@ -51,6 +52,14 @@ func openDatabase(ctx context.Context, url, schema string) (*database, error) {
 		return nil, err
 	}
 	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, defaultConnectTimeout)
+	// A pooler may run each transaction in another session, which does not have the prepared statements.
+	if config.ConnConfig.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
+		config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+	}
+	// Of several hosts in url, the first may be a standby after a failover.
+	if config.ConnConfig.ValidateConnect == nil {
+		config.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
 	parameters := config.ConnConfig.RuntimeParams
 	parameters["application_name"], parameters["client_encoding"] = cmp.Or(parameters["application_name"], "reprise sync"), "UTF8"
 	pool, err := pgxpool.NewWithConfig(ctx, config)
@@ -68,22 +77,41 @@ func (d *database) runTransaction(ctx context.Context, action func(pgx.Tx) error
 	return pgx.BeginTxFunc(ctx, d.pool, d.getTransactionOptions(), action)
 }
 
-// loadPositions returns the positions by group, after adding those that are missing below groupCount. A new group has no
-// outcome below the watermark of the copy, because a batch that names further groups is stored only after this call.
-func (d *database) loadPositions(ctx context.Context, groupCount int) (positions []position, err error) {
+// runWrite is runTransaction for an action that locks rows. The next claim can end it if the exporter is paused.
+func (d *database) runWrite(ctx context.Context, claim int64, action func(pgx.Tx) error) error {
+	tx, err := d.beginWrite(ctx, claim)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback(ctx)
+	if err := action(tx); err != nil {
+		return err
+	}
+	return tx.Commit(ctx)
+}
+
+// addPositions adds those that are missing below groupCount. A new group has no outcome below the watermark of the copy,
+// because a batch that names further groups is stored only after this call.
+func (d *database) addPositions(ctx context.Context, claim int64, groupCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
 	defer cancel()
-	err = d.runTransaction(ctx, func(tx pgx.Tx) error {
+	return d.runWrite(ctx, claim, func(tx pgx.Tx) error {
 		_, err := tx.Exec(ctx, `INSERT INTO streams (group_number, cursor, watermark)
 			SELECT generate_series(count(*), $1::bigint - 1), 0, coalesce(min(watermark), 'epoch') FROM streams
 			ON CONFLICT DO NOTHING`, groupCount)
-		if err != nil {
-			return err
-		}
+		return err
+	})
+}
+
+// loadPositions returns the positions by group.
+func (d *database) loadPositions(ctx context.Context) (positions []position, err error) {
+	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
+	defer cancel()
+	err = d.runTransaction(ctx, func(tx pgx.Tx) error {
 		var cursor uint64
 		var watermark time.Time
 		rows, _ := tx.Query(ctx, `SELECT cursor, watermark FROM streams ORDER BY group_number`) // ForEachRow returns the error.
-		_, err = pgx.ForEachRow(rows, []any{&cursor, &watermark}, func() error {
+		_, err := pgx.ForEachRow(rows, []any{&cursor, &watermark}, func() error {
 			positions = append(positions, position{cursor, watermark.UnixMicro()})
 			return nil
 		})

@@ -195,10 +195,10 @@ func (e *exporter) findLatestCursors(ctx context.Context, cluster Cluster) ([]ui
 }
 
 // addOpeningRows runs opening.sql once every stream has passed the snapshots, unless another exporter does.
-func (e *exporter) addOpeningRows(ctx context.Context) error {
+func (e *exporter) addOpeningRows(ctx context.Context, claim int64) error {
 	for contexttime.Sleep(ctx, openingPollInterval) {
 		var hasRows, isDue bool
-		err := e.database.runTransaction(ctx, func(tx pgx.Tx) error {
+		err := e.database.runWrite(ctx, claim, func(tx pgx.Tx) error {
 			err := tx.QueryRow(ctx, `SELECT has_opening_rows, (SELECT min(watermark) FROM streams) > map_snapshot_time
 				FROM copy_state FOR UPDATE`).Scan(&hasRows, &isDue)
 			if err == nil && isDue && !hasRows {
@@ -206,7 +206,9 @@ func (e *exporter) addOpeningRows(ctx context.Context) error {
 			}
 			return err
 		})
-		if err != nil {
+		if errors.Is(err, errSuperseded) {
+			continue // The streams report it, once their open transactions have committed.
+		} else if err != nil {
 			return fmt.Errorf("add the opening rows: %w", err)
 		} else if isDue {
 			e.Logger.Info("the copy has passed its snapshot, and has a watermark")

@@ -33,7 +33,9 @@ const (
 	retryDelay = time.Second
 	// standbyInterval exceeds the interval at which the watermark of an idle group advances.
 	standbyInterval = 4 * time.Second
-	newSchemaAdvice = "begin a new copy with another --schema"
+	// maxSilenceFactor limits the growth of Config.SilenceTimeout.
+	maxSilenceFactor = 16
+	newSchemaAdvice  = "begin a new copy with another --schema"
 )
 
 // Cluster is the part of client.Client that an exporter uses.
@@ -53,7 +55,7 @@ type Config struct {
 	Schema      string
 	// FromLatest makes a new copy omit the existing history.
 	FromLatest bool
-	// SilenceTimeout is the wait for a batch after which the exporter connects again.
+	// SilenceTimeout is the wait for a batch after which the exporter connects again. It doubles each time.
 	SilenceTimeout time.Duration
 	Logger         *slog.Logger
 }
@@ -108,6 +110,10 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		case err != nil:
 			e.Logger.Warn("the copy is interrupted; retrying", "error", err)
+			target.pool.Reset()             // The sessions may belong to a server that is no longer the primary.
+			if errors.Is(err, errSilence) { // On a slow link, the same batch would exceed the timeout again.
+				e.SilenceTimeout = min(2*e.SilenceTimeout, maxSilenceFactor*config.SilenceTimeout)
+			}
 			contexttime.Sleep(ctx, retryDelay)
 		}
 	}
@@ -119,7 +125,10 @@ func (e *exporter) copyCluster(ctx context.Context, cluster Cluster) error {
 	if err != nil {
 		return err
 	}
-	positions, err := e.database.loadPositions(ctx, rpc.GetShardMap(cluster.GetTopology()).GetGroupCount())
+	if err := e.database.addPositions(ctx, state.claim, rpc.GetShardMap(cluster.GetTopology()).GetGroupCount()); err != nil {
+		return err
+	}
+	positions, err := e.database.loadPositions(ctx)
 	if err != nil {
 		return err
 	}
@@ -127,7 +136,7 @@ func (e *exporter) copyCluster(ctx context.Context, cluster Cluster) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return e.copyStreams(ctx, cluster, positions, state) })
 	if !state.hasOpeningRows {
-		tasks.Go(func() error { return e.addOpeningRows(ctx) })
+		tasks.Go(func() error { return e.addOpeningRows(ctx, state.claim) })
 	}
 	return tasks.Wait()
 }
@@ -136,7 +145,7 @@ func (e *exporter) copyCluster(ctx context.Context, cluster Cluster) error {
 func (e *exporter) waitUntilIdle(ctx context.Context) error {
 	var previous []position
 	for {
-		current, err := e.database.loadPositions(ctx, 0)
+		current, err := e.database.loadPositions(ctx)
 		if err != nil || slices.Equal(current, previous) {
 			return err
 		}

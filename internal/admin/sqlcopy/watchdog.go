@@ -3,9 +3,12 @@ package sqlcopy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 )
+
+var errSilence = errors.New("has sent nothing")
 
 // silenceWatchdog ends a context when one of several senders has sent no batch for a timeout. The client would retry
 // without an error, also if its addresses now belong to a restored cluster.
@@ -21,7 +24,7 @@ func startSilenceWatchdog(ctx context.Context, timeout time.Duration, senderName
 	w := &silenceWatchdog{timeout: timeout}
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	for _, name := range senderNames {
-		w.timers = append(w.timers, time.AfterFunc(timeout, func() { w.cancel(fmt.Errorf("%s has sent nothing for %v", name, timeout)) }))
+		w.timers = append(w.timers, time.AfterFunc(timeout, func() { w.cancel(fmt.Errorf("%s %w for %v", name, errSilence, timeout)) }))
 	}
 	return w.ctx, w
 }

@@ -41,6 +41,18 @@ func receiveAmount(tx *reprise.Tx, _ struct{}) (int64, error) {
 	return amounts.Key(tx.ID()).Receive(tx).Value, nil
 }
 
+type contract struct {
+	Shipper string `json:"shipper"`
+}
+
+// settleInStages commits one stage, and ends after a message.
+func settleInStages(tx *reprise.Tx, input contract) (int64, error) {
+	if tx.GetStage() == 1 {
+		return 0, tx.Continue("settle", input)
+	}
+	return receiveAmount(tx, struct{}{})
+}
+
 func returnInput[T any](_ *reprise.Tx, input T) (T, error) { return input, nil }
 
 func main() {
@@ -48,5 +60,6 @@ func main() {
 		reprise.NewProgram("quote", fetchQuote), reprise.NewProgram("notify", sendNotification), reprise.NewProgram("receive", receiveAmount),
 		reprise.NewProgram("echo", returnInput[json.RawMessage]), reprise.NewProgram("echo-integer", returnInput[int64]),
 		reprise.NewProgram("echo-quote", returnInput[quote]), reprise.NewProgram("echo-pointer", returnInput[*int64]),
+		reprise.NewProgram("settle", settleInStages),
 	)
 }
