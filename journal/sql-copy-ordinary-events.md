@@ -13,3 +13,4 @@
 
 - **Tests.** `TestSQLCopySurvivesAPauseAFailoverAndUnusualValues`, which stands in for a pooler by refusing prepared statements, and `TestBatchThatTakesLongerThanTheSilenceTimeoutIsCopied`.
 - **Cost.** PostgreSQL plans each statement again, which was not measured. After several outages, the exporter notices a restored cluster only after up to four minutes.
+- **Adapted case.** The tester's case created the old index by itself, so its copy creates the one that the manual now has.
