@@ -125,6 +125,11 @@ func (s groupInspectionService) ScanTransactions(
 	if err := validation.CheckTransactionFilter(request.Filter, request.MaxCount, len(s.node.router.GetTopology().Groups)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
+	if !request.Finished && len(request.Position.GetCoordinates()) == 0 && groupview.MayMatchNewTransaction(request.Filter, time.Now()) {
+		if _, err := callInspector(ctx, s.node, true, (*replica.Inspector).AwaitCommittedChildren); err != nil {
+			return nil, server.EncodeError(err)
+		}
+	}
 	// Every page confirms the leadership, so that no slice is older than its request.
 	shardMap, err := copyState(ctx, s.node, true, getShardMap)
 	if err != nil {

@@ -34,7 +34,9 @@ func listEndedIDs(machine *stateMachine, changes []*enginepb.DeadlineChange) (id
 		if err := machine.checkShardIsServed(keyspace.GetTransactionShard(change.TransactionId)); err != nil {
 			return nil, err
 		}
-		if number, isOpen := state.FindTransactionNumber(change.TransactionId); !isOpen || state.FindTransaction(number).Phase == enginepb.Phase_PHASE_ABORTING {
+		if number, isOpen := state.FindTransactionNumber(change.TransactionId); !isOpen && state.FindIDReservation(change.TransactionId) != nil {
+			return nil, request.NewError(request.OutcomeUnknown, "transaction %q is about to start; repeat the call", change.TransactionId)
+		} else if !isOpen || state.FindTransaction(number).Phase == enginepb.Phase_PHASE_ABORTING {
 			ids = append(ids, change.TransactionId)
 		} else if state.ExtendsDeadline(state.FindTransaction(number), change.Deadline) {
 			// Other changes of the entry may have applied.

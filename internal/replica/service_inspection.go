@@ -164,7 +164,7 @@ func (i *Inspector) ReplaySuspended(id string, done func(step []byte)) {
 		done(nil)
 		return
 	}
-	i.replayTasks.Add(t.Deployment, t.NewReplayTask(), func(result *programpb.TaskResult) {
+	i.replayTasks.Add(t.Deployment, stateview.NewReader(i.machine.state).NewReplayTask(t.Number), func(result *programpb.TaskResult) {
 		done(slices.Clone(result.Step))
 	})
 }

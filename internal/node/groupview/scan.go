@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -101,6 +102,13 @@ func (s *Scan) isFull() bool {
 func (s *Scan) Finish() *reprisev1.ScanTransactionsResponse {
 	s.response.Positions = append(s.response.Positions, s.rest)
 	return &s.response
+}
+
+// MayMatchNewTransaction reports whether filter admits an open transaction that starts at the time now.
+func MayMatchNewTransaction(filter *reprisev1.TransactionFilter, now time.Time) bool {
+	startedBefore := filter.GetStartedBeforeMicros()
+	return (len(filter.GetStatuses()) == 0 || slices.Contains(filter.GetStatuses(), stateOpen)) && !filter.GetOverdue() &&
+		(startedBefore == 0 || startedBefore >= now.UnixMicro())
 }
 
 // matchesOutcome applies the parts of the filter that need no audit.

@@ -30,7 +30,8 @@ func (e *Execution) IsPatched(name string) bool {
 		return isPatched
 	}
 	replay := e.patches.replay
-	hasPassed := replay != nil && (replay.IsRecordConsumed || len(e.operations) < e.knownOperationCount)
+	hasPassed := replay != nil &&
+		(replay.IsRecordConsumed || e.deliveredCount < int(replay.FirstUnconsumedPosition) || len(e.operations) < e.knownOperationCount)
 	isPatched := !hasPassed || hasRecordedPatch(replay.Record, name)
 	if isPatched {
 		e.AwaitChoice(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_PATCH, Endpoint: name})

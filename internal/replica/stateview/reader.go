@@ -108,7 +108,12 @@ func (r Reader) CopyDiagnostic(number uint64) string {
 	return strings.Clone(r.state.FindTransaction(number).Ending.Diagnostic)
 }
 
-// CheckReplay evaluates the result of Transaction.NewReplayTask on the deployment target. It returns the migration, or
+// NewReplayTask is that of the open engine.Transaction with the given number.
+func (r Reader) NewReplayTask(number uint64) *programpb.Task {
+	return r.state.FindTransaction(number).NewReplayTask()
+}
+
+// CheckReplay evaluates the result of NewReplayTask on the deployment target. It returns the migration, or
 // the reason why the open transaction with the given number cannot move.
 func (r Reader) CheckReplay(number uint64, target uint32, result *programpb.TaskResult) (*enginepb.Migration, string) {
 	return r.state.FindTransaction(number).CheckReplay(target, result)

@@ -46,13 +46,6 @@ func (t *Transaction) NewTask() *programpb.Task {
 	}
 }
 
-// NewReplayTask returns the task whose result Reader.CheckReplay evaluates.
-func (t *Transaction) NewReplayTask() *programpb.Task {
-	task := t.NewTask()
-	task.Kind = programpb.TaskKind_TASK_KIND_REPLAY
-	return task
-}
-
 // HashRecord returns the record_hash of the step that NewTask produces.
 func (t *Transaction) HashRecord() uint64 { return engine.HashTask(t.NewTask()) }
 

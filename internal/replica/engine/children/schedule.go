@@ -63,3 +63,25 @@ func (s *State) ImportScheduledStart(row *exportpb.ScheduledStart) {
 	}
 	s.storeScheduledStart(row.Sequence, start)
 }
+
+// Backlog is the starts that may have committed at one point of the log, but were not open.
+type Backlog struct {
+	// parentKeys has the undecided parents. A parent of another group may have reported its commit already.
+	parentKeys [][]byte
+	// lastSequence bounds the scheduled starts.
+	lastSequence uint64
+}
+
+// NewBacklog returns the present one.
+func (s *State) NewBacklog() *Backlog { return &Backlog{s.parents.ListKeys(), s.Root.Sequence} }
+
+// UpdateBacklog reports whether b still has undecided parents, and whether it has committed starts that are not open.
+func (s *State) UpdateBacklog(b *Backlog) (hasParents, hasStarts bool) {
+	count := len(b.parentKeys)
+	b.parentKeys = slices.DeleteFunc(b.parentKeys, func(key []byte) bool { return !s.parents.Read(key, &enginepb.PreparedParent{}) })
+	if len(b.parentKeys) < count {
+		b.lastSequence = s.Root.Sequence
+	}
+	first, exists := s.scheduledSequences.Seek(0)
+	return len(b.parentKeys) > 0, exists && first <= b.lastSequence
+}

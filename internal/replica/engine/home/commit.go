@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // ReleaseTimeout is how long an abort waits for its participants before it is reported regardless.
@@ -193,7 +194,8 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 		s.removePending(t, t.Pending[0])
 	}
 	s.deleteCancellation(t)
-	s.deleteAllDeadlines(t)
+	s.stopDeadline(t)
+	s.indexDeadline(phaseAborting, t.GetDeadline(), t.Number)
 	if t.IsHeld() {
 		s.catalog.GetDeployment(t.Deployment).HeldTransactionCount--
 		s.quarantined.Delete(t.Number)
@@ -260,6 +262,8 @@ func (s *State) HandleAborted(source int, number uint64) {
 
 func (s *State) reportAbort(t *Transaction) {
 	s.timers.Delete(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
+	s.abortedDeadlines.Delete(memory.Event{Time: uint64(t.GetDeadline()), Subject: t.Number})
+	s.extensions.removeTransaction(t)
 	outcome := s.History.NewOutcome()
 	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message
 	outcome.Result = progress.FindStageStart(t.Record).GetResult()

@@ -142,10 +142,15 @@ func (s *State) RemoveDeadlineMargin(number uint64) {
 	s.setDuration(t, min(t.Duration, s.GetTimerTime()-t.StartTime))
 }
 
-// deleteAllDeadlines removes a transaction that has committed or aborted from the timers and from all scans.
+// deleteAllDeadlines removes a transaction that commits or leaves this group from the timers and from all scans.
 func (s *State) deleteAllDeadlines(t *Transaction) {
-	s.timers.DeleteDeadline(t.GetDeadline(), t.Number)
+	s.stopDeadline(t)
 	s.extensions.removeTransaction(t)
+}
+
+// stopDeadline removes t from the timers.
+func (s *State) stopDeadline(t *Transaction) {
+	s.timers.DeleteDeadline(t.GetDeadline(), t.Number)
 	if t.MissedDeadline != 0 {
 		s.Root.OverdueTransactionCount--
 	}

@@ -14,7 +14,9 @@ func (s *State) indexTransaction(t *Transaction) {
 }
 
 func (s *State) indexDeadline(phase enginepb.Phase, deadline int64, number uint64) {
-	if phase != phaseAborting {
+	if phase == phaseAborting {
+		s.abortedDeadlines.Insert(memory.Event{Time: uint64(deadline), Subject: number})
+	} else {
 		s.timers.InsertDeadline(deadline, number)
 	}
 }

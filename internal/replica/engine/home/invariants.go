@@ -14,7 +14,7 @@ import (
 // reservedCounts has the number of reserved starts of each deployment.
 func (s *State) CheckInvariants(c *core.Checker, reservedCounts map[uint32]uint64) (participations []*holds.Participation) {
 	var transactions []*enginepb.Transaction
-	var deadlines memory.Timeline
+	var deadlines, abortedDeadlines memory.Timeline
 	var cancellationCount, overdueCount uint64
 	participationCount := 0
 	for _, t := range s.transactions.ListRecords() {
@@ -23,8 +23,10 @@ func (s *State) CheckInvariants(c *core.Checker, reservedCounts map[uint32]uint6
 		if t.Cancellation != nil {
 			cancellationCount++
 		}
-		if t.Phase != phaseAborting {
-			deadlines.Insert(memory.Event{Time: uint64(t.GetDeadline()), Subject: t.Number})
+		if deadline := (memory.Event{Time: uint64(t.GetDeadline()), Subject: t.Number}); t.Phase == phaseAborting {
+			abortedDeadlines.Insert(deadline)
+		} else {
+			deadlines.Insert(deadline)
 			if t.MissedDeadline != 0 {
 				overdueCount++
 			}
@@ -39,6 +41,7 @@ func (s *State) CheckInvariants(c *core.Checker, reservedCounts map[uint32]uint6
 	c.Require(s.transactionNumbers.GetCount() == len(transactions),
 		"%d IDs are open, but %d transactions", s.transactionNumbers.GetCount(), len(transactions))
 	s.timers.RequireDeadlines(c, &deadlines)
+	c.RequireEqual("home.abortedDeadlines", &s.abortedDeadlines, &abortedDeadlines)
 	s.catalog.CheckInvariants(c, transactions, reservedCounts)
 	return participations
 }

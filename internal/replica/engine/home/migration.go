@@ -26,7 +26,24 @@ func (t *Transaction) CanMigrate() bool {
 func (t *Transaction) NewReplayTask() *programpb.Task {
 	task := t.NewTask(t.Record)
 	task.Kind, task.IsRecordConsumed = programpb.TaskKind_TASK_KIND_REPLAY, t.IsSuspended() || t.Ending.GetHasReturned()
+	task.FirstUnconsumedPosition = t.findFirstUnconsumedPosition()
 	return task
+}
+
+func (t *Transaction) findFirstUnconsumedPosition() uint32 {
+	if t.UnconsumedAnswerCount == 0 {
+		return 0
+	}
+	var answerPositions []uint32
+	for reader, position := wire.NewReader(t.Record), uint32(1); reader.Next(); position++ {
+		if !progress.DecodeChoice(&reader).IsMarker() {
+			answerPositions = append(answerPositions, position)
+		}
+	}
+	if index := len(answerPositions) - int(t.UnconsumedAnswerCount); index >= 0 {
+		return answerPositions[index]
+	}
+	return 0 // The record has had no room for an answer.
 }
 
 func extendCancellationHash(hash uint64, operationIDs []uint32) uint64 {

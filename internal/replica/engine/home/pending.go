@@ -275,6 +275,7 @@ func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation,
 		s.UsedWork += s.GetByteWork(len(t.Input) + len(t.Record))
 	}
 	t.Runnable = true
+	t.UnconsumedAnswerCount++
 	s.reportRunnable(t)
 	if choice.Kind == progress.OperationSelect {
 		s.report.Resumed = append(s.report.Resumed, t)

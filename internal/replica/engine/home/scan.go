@@ -11,7 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// ScanCursor is the position of a scan over the undecided transactions, in order of deadline. It is valid on
+// ScanCursor is the position of a scan over the open transactions, in order of deadline. It is valid on
 // every replica of the group. The scan omits transactions that start after it began. It visits each other one
 // once, at the deadline that it had then.
 type ScanCursor struct {
@@ -23,7 +23,7 @@ type ScanCursor struct {
 
 // BeginScan returns the cursor of a new scan.
 func (s *State) BeginScan() ScanCursor {
-	return ScanCursor{LastTime: s.timers.GetLastDeadline(), LastNumber: s.Root.Sequence}
+	return ScanCursor{LastTime: max(s.timers.GetLastDeadline(), s.abortedDeadlines.GetLast().Time), LastNumber: s.Root.Sequence}
 }
 
 // ContinueScan advances cursor over at most timerLimit deadlines, and calls visit for each transaction until it
@@ -112,9 +112,11 @@ func (x *extensionIndex) getPresentNumber(position memory.Item) uint64 {
 // seekScanPosition returns the next present or previous deadline of the scan, as a timer.
 func (s *State) seekScanPosition(cursor *ScanCursor) (timer memory.Item, exists bool) {
 	timer, exists = seekTimeline(s.timers.SeekDeadline, cursor.Next)
-	previous, hasPrevious := seekTimeline(s.extensions.previousDeadlines.Seek, cursor.Next)
-	if hasPrevious && (!exists || previous.Key < timer.Key || previous.Key == timer.Key && previous.Value < timer.Value) {
-		timer, exists = previous, true
+	for _, timeline := range [...]*memory.Timeline{&s.extensions.previousDeadlines, &s.abortedDeadlines} {
+		other, hasOther := seekTimeline(timeline.Seek, cursor.Next)
+		if hasOther && (!exists || other.Key < timer.Key || other.Key == timer.Key && other.Value < timer.Value) {
+			timer, exists = other, true
+		}
 	}
 	return timer, exists && timer.Key <= cursor.LastTime
 }

@@ -55,6 +55,8 @@ type State struct {
 	// These are derived, and not in the state hash. transactionNumbers maps hashID to the number, and has a parity instead.
 	transactionNumbers memory.Index
 	extensions         extensionIndex
+	// abortedDeadlines keeps an aborting transaction, which has no timer for its deadline, in the scans.
+	abortedDeadlines memory.Timeline
 	// laterStages has the numbers of the transactions that have committed a stage.
 	laterStages tables.Set[uint64]
 	// localParticipationCount counts the cells of transactions with holds or effects in this group.

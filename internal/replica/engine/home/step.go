@@ -135,6 +135,7 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.holdTransaction(t, cause, string(step.Diagnostic))
 		return
 	}
+	t.UnconsumedAnswerCount = 0
 	if t.OperationCount == 0 {
 		t.UsesFetchIds = step.HasFetchIDs
 	}

@@ -219,7 +219,7 @@ func (m *Migrator) checkTransaction(c *Chunk, j *job, t stateview.Transaction) {
 			m.advanceJob(c, j)
 		}
 	}
-	task := t.NewReplayTask()
+	task := m.reader.NewReplayTask(number)
 	task.LoggedFetches = m.reader.ListLoggedFetches(number)
 	options := taskqueue.Options{IsNeeded: func(age time.Duration) bool {
 		return c.failedReplayCount < maxFailedReplays || age < replayTimeout
@@ -245,7 +245,7 @@ func (m *Migrator) checkTransaction(c *Chunk, j *job, t stateview.Transaction) {
 			status := readingcheck.Status{
 				IsHeld: t.Status == stateview.Held, IsRunnable: migration.NeedsStep, HasUnchangedTypes: c.hasUnchangedTypes,
 			}
-			readingcheck.Run(t.NewReplayTask(), result, sourceDeployment, targetDeployment, status, finish)
+			readingcheck.Run(m.reader.NewReplayTask(number), result, sourceDeployment, targetDeployment, status, finish)
 		})
 	})
 }
