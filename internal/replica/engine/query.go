@@ -357,6 +357,9 @@ func (s *State) ListTransactionWork(first uint64, limit int) (numbers []uint64) 
 	return s.home.ListTransactionWork(first, limit)
 }
 
+// ListClaimedWork is [home.State.ListClaimedWork].
+func (s *State) ListClaimedWork() []uint64 { return s.home.ListClaimedWork() }
+
 // ListRecentWork is [home.State.ListRecentWork].
 func (s *State) ListRecentWork(limit int) []uint64 { return s.home.ListRecentWork(limit) }
 

@@ -248,6 +248,7 @@ func (l *Leader) HandleTick() {
 	l.reads.HandleTick(l.config.Stage.Now())
 	l.removeExpiredDeployments()
 	l.copyRequiredDeployments()
+	l.reportRequestShares()
 	l.copyHistory()
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// Apply runs the moves of shards; see package engine/handover. The leader does only what needs files: the source's reads its
-// history, and the target's downloads executables.
+// Apply runs the moves of shards; see package engine/handover. The leader does only what is not in the state: the source's
+// reads its history, the target's downloads executables, and each counts its requests in flight after groups were added.
 
 const (
 	// historyPageBytes of the history are read at a time. One block can exceed an entry, so a page is split at updateTargetBytes.
@@ -27,9 +27,9 @@ type moveWork struct {
 	// nextSequence precedes the first block that has not been read for the HistoryCopy with copyNumber.
 	copyNumber, nextSequence uint64
 	// unproposed has the remaining updates of the last page.
-	unproposed     []*enginepb.HandoverUpdate
-	unappliedCount int
-	isReading      bool
+	unproposed                  []*enginepb.HandoverUpdate
+	unappliedCount              int
+	isReading, isCheckingShares bool
 }
 
 func (l *Leader) proposeHandoverUpdate(update *enginepb.HandoverUpdate) {
@@ -98,4 +98,25 @@ func (l *Leader) copyRequiredDeployments() {
 	if len(handover.GetRequiredDigests()) > 0 && l.moves.unappliedCount == 0 && !slices.ContainsFunc(handover.RequiredDigests, isMissing) {
 		l.proposeHandoverUpdate(proto.CloneOf(&enginepb.HandoverUpdate{StoredDigests: handover.RequiredDigests}))
 	}
+}
+
+// reportRequestShares logs that the requests in flight are within this group's shares, once they are, after groups were added.
+func (l *Leader) reportRequestShares() {
+	work := &l.moves
+	if !l.config.State.GetHandover().GetMayExceedShares() || work.isCheckingShares || work.unappliedCount > 0 {
+		return
+	}
+	work.isCheckingShares = true
+	callDispatcher(l, func(d *dispatcher, answer func(groupCount int)) {
+		if d.fetches.IsWithinShares() {
+			answer(d.state.ShardMap.GetGroupCount())
+		} else {
+			answer(0)
+		}
+	}, func(groupCount int) {
+		work.isCheckingShares = false
+		if groupCount > 0 {
+			l.proposeHandoverUpdate(&enginepb.HandoverUpdate{ShareGroupCount: uint32(groupCount)})
+		}
+	})
 }

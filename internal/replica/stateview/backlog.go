@@ -24,7 +24,7 @@ type UndecidedTransaction struct {
 // with the transaction that reaches limit fetches or maxCopiedBytes. limit must be positive.
 //
 // The first of several slices has the transactions in flight instead, which would otherwise wait for all older ones.
-// A transaction can therefore occur twice.
+// It also has every claimed fetch, because those occupy the slots of their endpoints. A transaction can therefore occur twice.
 func (c *Copier) CopyBacklog(first uint64, limit int) BacklogSlice {
 	slice := c.copySlice(c.state.ListTransactionWork(first, limit+1), limit)
 	if first != 0 || slice.NextNumber == 0 {
@@ -32,6 +32,14 @@ func (c *Copier) CopyBacklog(first uint64, limit int) BacklogSlice {
 	}
 	recent := c.copySlice(c.state.ListRecentWork(maxRecentTransactions), maxRecentTransactions)
 	recent.NextNumber = 1
+	for _, number := range c.state.ListClaimedWork() {
+		c.reader.visitPendingFetches(number, func(fetch Fetch) {
+			if fetch.IsClaimed {
+				c.detachFetch(&fetch, new(0))
+				recent.Fetches = append(recent.Fetches, fetch)
+			}
+		})
+	}
 	return recent
 }
 

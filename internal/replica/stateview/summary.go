@@ -2,6 +2,7 @@ package stateview
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -30,8 +31,8 @@ type Summary struct {
 	// HasSeenMove and frozenShards are the results of the engine.State's methods.
 	HasSeenMove  bool
 	frozenShards *keyspace.ShardSet
-	// OwnerCount groups have shards, of which OwnerIndex precede this one.
-	OwnerIndex, OwnerCount int
+	// The map has ShareCount groups that are not removed, of which ShareIndex precede this one.
+	ShareIndex, ShareCount int
 	group                  int
 
 	nextTimerTime, monotonicTimerDelay int64
@@ -88,13 +89,9 @@ func (s *Summary) copyShardMap(state *engine.State) {
 	if s.ShardMap == state.GetShardMap() {
 		return
 	}
-	s.ShardMap, s.OwnerIndex, s.OwnerCount = state.GetShardMap(), 0, 0
-	for group := range s.ShardMap.GetGroupCount() {
-		if s.ShardMap.CountShards(group) > 0 && group == s.group {
-			s.OwnerIndex = s.OwnerCount
-		}
-		s.OwnerCount += min(1, s.ShardMap.CountShards(group))
-	}
+	s.ShardMap = state.GetShardMap()
+	groups := s.ShardMap.ListGroups()
+	s.ShareIndex, s.ShareCount = max(0, slices.Index(groups, s.group)), len(groups)
 }
 
 // FindRoute is engine.State.FindRoute.

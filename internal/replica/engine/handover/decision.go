@@ -20,6 +20,7 @@ func (s *State) applyDecision(decision *enginepb.HandoverMessage) {
 		s.SetShardMap(s.newShardMap(decision))
 		s.Root.ShardMap = s.EncodeShardMap()
 		s.exchange.UpdateStreams()
+		state.MayExceedShares = s.ShardMap.GetGroupCount() > previousGroupCount
 	}
 	s.forwardDecision(decision, previousGroupCount)
 	s.decidePrecopy(commit)

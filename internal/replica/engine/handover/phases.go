@@ -133,6 +133,8 @@ func (s *State) describeObstacle() string {
 		return fmt.Sprintf("group %d is paused for an upgrade", s.Group)
 	case s.AreTimersStopped() || s.GetTimerLag() > 0 || len(s.Root.Restoration.GetHeldEndpoints()) > 0:
 		return fmt.Sprintf("group %d has not finished its restore: an endpoint is held, or its timers lag", s.Group)
+	case s.Root.Handover.MayExceedShares:
+		return fmt.Sprintf("group %d waits until its requests in flight are within its smaller share of max_concurrency", s.Group)
 	case s.Root.Handover.Precopy.GetIsDecided():
 		return fmt.Sprintf("group %d has yet to apply the last move to %d transactions", s.Group, s.precopies.references.GetCount())
 	}
@@ -160,9 +162,12 @@ func (s *State) checkCatalog(sourceGroup int, source *exportpb.Header) (failure 
 
 // ApplyUpdate applies the leader's report.
 func (s *State) ApplyUpdate(update *enginepb.HandoverUpdate) {
-	if len(update.StoredDigests) > 0 {
-		s.Root.Handover.RequiredDigests, s.Root.Handover.StoredDigests = nil, proto.CloneOf(update).StoredDigests
-	} else {
+	switch state := s.Root.Handover; {
+	case len(update.StoredDigests) > 0:
+		state.RequiredDigests, state.StoredDigests = nil, proto.CloneOf(update).StoredDigests
+	case update.ShareGroupCount != 0:
+		state.MayExceedShares = state.MayExceedShares && int(update.ShareGroupCount) != s.ShardMap.GetGroupCount()
+	default:
 		s.applyHistoryUpdate(update)
 	}
 }

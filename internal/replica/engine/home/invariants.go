@@ -65,6 +65,7 @@ func (s *State) checkTransaction(c *core.Checker, t *Transaction) {
 		"transaction %q has a cancellation in %v with runnable=%t", t.Id, t.Phase, t.Runnable)
 	c.Require(s.leaderWork.Contains(t.Number) == t.stored.needsLeader,
 		"the leader's work contradicts transaction %q with needsLeader=%t", t.Id, t.stored.needsLeader)
+	c.Require(s.claimed.Contains(t.Number) == t.stored.hasClaim, "the index of claims contradicts transaction %q with hasClaim=%t", t.Id, t.stored.hasClaim)
 	c.Require(t.local.Home == s.Group && t.local.PrepareTimestamp == 0,
 		"transaction %q has home=%d and prepareTimestamp=%d", t.Id, t.local.Home, t.local.PrepareTimestamp)
 	c.Require(t.Phase != phaseAborting || t.stored.participationCount == 0 || slices.Contains(t.Ending.Awaited, uint32(t.local.Home)),

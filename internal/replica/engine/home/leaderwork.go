@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
-// transactionSummary is what a transaction adds to State.leaderWork and State.localParticipationCount.
+// transactionSummary is what a transaction adds to State.leaderWork, State.claimed and State.localParticipationCount.
 type transactionSummary struct {
-	needsLeader        bool
-	participationCount int8
+	needsLeader, hasClaim bool
+	participationCount    int8
 }
 
 func (t *Transaction) getSummary() (summary transactionSummary) {
@@ -17,6 +20,7 @@ func (t *Transaction) getSummary() (summary transactionSummary) {
 		return summary
 	}
 	summary.needsLeader = t.IsRunnable() || t.NeedsDecision() || slices.ContainsFunc(t.Pending, IsFetch)
+	summary.hasClaim = slices.ContainsFunc(t.Pending, (*enginepb.PendingOperation).GetClaimed)
 	if len(t.local.Holds)+len(t.local.Effects) > 0 {
 		summary.participationCount = 1
 	}
@@ -27,13 +31,24 @@ func (t *Transaction) getSummary() (summary transactionSummary) {
 // are suspended, and so never enter leaderWork.
 func (s *State) updateSummaries(t *Transaction) {
 	summary := t.getSummary()
-	if summary.needsLeader && !t.stored.needsLeader {
-		s.leaderWork.Insert(t.Number)
-	} else if !summary.needsLeader && t.stored.needsLeader {
-		s.leaderWork.Delete(t.Number)
-	}
+	updateMembership(&s.leaderWork, t.Number, t.stored.needsLeader, summary.needsLeader)
+	updateMembership(&s.claimed, t.Number, t.stored.hasClaim, summary.hasClaim)
 	s.localParticipationCount += int(summary.participationCount - t.stored.participationCount)
 	t.stored = summary
+}
+
+func updateMembership(numbers *tables.Set[uint64], number uint64, wasMember, isMember bool) {
+	if isMember && !wasMember {
+		numbers.Insert(number)
+	} else if !isMember && wasMember {
+		numbers.Delete(number)
+	}
+}
+
+// ListClaimedWork returns the numbers of the transactions with a claimed request. The endpoints' max_concurrency bounds them.
+func (s *State) ListClaimedWork() []uint64 {
+	s.transactions.FlushRecords()
+	return slices.Collect(s.claimed.Scan)
 }
 
 // ListTransactionWork returns, in order, up to limit numbers of at least first whose transactions wait for the

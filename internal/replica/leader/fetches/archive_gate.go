@@ -38,8 +38,9 @@ func (f *Scheduler) resumeArchivedJobs() {
 // It does not for an endpoint that is not idempotent, because a crash leaves each of its claims in doubt, or that has
 // recently failed.
 func (q *endpointQueue) countSlotUsers(endpoint *platform.Endpoint) int {
+	count := q.getStartedCount() + q.inheritedSlotCount
 	if !endpoint.Idempotent || q.gate.window < endpoint.MaxConcurrency {
-		return q.getStartedCount()
+		return count
 	}
-	return q.getStartedCount() - min(q.unreleased.Len(), maxUnreleasedCount)
+	return count - min(q.unreleased.Len(), maxUnreleasedCount)
 }

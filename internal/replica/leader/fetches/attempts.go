@@ -63,7 +63,7 @@ func (f *Scheduler) sendAttempt(job *Job, endpoint *platform.Endpoint) {
 	attempt.isRevoked.Store(false)
 	attempt.needsArchiveLease = job.ownsClaim && f.State.HasArchive()
 	attempt.revocationCount = f.attempts.revocationCount.Load()
-	attempt.writes, attempt.maxWriteCount = &job.queue.writes, int(math.Ceil(endpoint.MaxRequestsPerSecond/float64(max(1, f.State.OwnerCount))))
+	attempt.writes, attempt.maxWriteCount = &job.queue.writes, int(math.Ceil(endpoint.MaxRequestsPerSecond/float64(max(1, f.State.ShareCount))))
 	job.attempt = attempt
 	job.queue.usedSlotCount++
 	attempt.request = f.newRequest(job)

@@ -41,8 +41,8 @@ func (f *Scheduler) startClaimedFetches(claims []*enginepb.FetchClaim, claimed [
 }
 
 func (f *Scheduler) startClaimedJobs(queue *endpointQueue, endpoint *platform.Endpoint) {
-	maxConcurrency := newGroupLimits(endpoint, f.State.OwnerIndex, max(1, f.State.OwnerCount)).maxConcurrency
-	for queue.claimed.Len() > 0 && (queue.usedSlotCount < maxConcurrency || endpoint.Problem != "") {
+	maxConcurrency := f.getLimits(endpoint).maxConcurrency
+	for queue.claimed.Len() > 0 && (queue.countInFlight() < maxConcurrency || endpoint.Problem != "") {
 		f.startFetch(queue.claimed.Pop(), endpoint)
 	}
 }

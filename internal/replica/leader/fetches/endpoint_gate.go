@@ -20,7 +20,7 @@ const (
 )
 
 // groupLimits is one group's share of an endpoint's limits. Transaction IDs spread the requests evenly, so the shares
-// are fixed and need no messages.
+// need no messages. They shrink when groups are added, and those get no shard until all others are within their shares.
 type groupLimits struct {
 	maxConcurrency int
 	// A rate limit divides the wall clock into slots of slotInterval, each of which permits one attempt. Slot n belongs to

@@ -33,6 +33,7 @@ type inheritedClaims struct {
 
 func (f *Scheduler) inheritClaim(job *Job) {
 	f.ownClaim(job)
+	job.queue.inheritedSlotCount++
 	claims := &f.inherited[getClaimantSlot(job.Claimant)]
 	claims.jobs, claims.lastContactTime, job.awaitsReport = append(claims.jobs, job), f.Loop.Now(), true
 }
@@ -62,6 +63,9 @@ func (f *Scheduler) expireClaims(claims *inheritedClaims) {
 	claims.jobs = slices.DeleteFunc(claims.jobs, func(job *Job) bool {
 		if job.awaitsReport && (job.isOperationEnded || silence >= minClaimantTimeout) {
 			if endpoint := f.getEndpoint(job.queue.name); job.isOperationEnded || endpoint.Idempotent || silence >= endpoint.Timeout {
+				// A claimant that is only paused still has the attempt in flight.
+				queue := job.queue
+				f.Term.ScheduleCallback(max(0, endpoint.Timeout-silence), func() { queue.inheritedSlotCount-- })
 				f.completeInheritedAttempt(job, lostWithLeader)
 			}
 		}
@@ -96,6 +100,7 @@ func (f *Scheduler) ReceiveReport(report *peerpb.AttemptReport) {
 	}
 	f.inherited[getClaimantSlot(job.Claimant)].lastContactTime = f.Loop.Now()
 	if !report.IsInFlight {
+		job.queue.inheritedSlotCount--
 		f.completeInheritedAttempt(job, convertReport(report))
 	}
 }

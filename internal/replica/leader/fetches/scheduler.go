@@ -110,8 +110,9 @@ type endpointQueue struct {
 	// claimed holds the jobs whose claim is granted and that wait for a slot.
 	claimed            fifo.Queue[*Job]
 	proposedClaimCount int
-	usedSlotCount      int
-	faults             [EndpointFaultCount]faultSeries
+	// inheritedSlotCount counts the attempts that earlier leaders may have in flight.
+	usedSlotCount, inheritedSlotCount int
+	faults                            [EndpointFaultCount]faultSeries
 	// stalledCount counts the jobs whose fetchRetry has isStalled, and unverifiedCount those with an unverifiedReply.
 	stalledCount, unverifiedCount int
 	// lacksKeyRetention is set if waitForKeyRetention has recorded the last EndpointMissing.
@@ -122,6 +123,8 @@ type endpointQueue struct {
 func (q *endpointQueue) getStartedCount() int {
 	return q.proposedClaimCount + q.unreleased.Len() + q.claimed.Len() + q.usedSlotCount
 }
+
+func (q *endpointQueue) countInFlight() int { return q.usedSlotCount + q.inheritedSlotCount }
 
 // Job is one pending fetch. It is in the gate, or in exactly one queue, timer, claim, attempt or inheritedClaims.
 type Job struct {
@@ -168,6 +171,18 @@ func (f *Scheduler) GetJobCount() int { return f.jobs.Len() }
 // HasRequestsInFlight reports whether a job has a claim or an attempt.
 func (f *Scheduler) HasRequestsInFlight() bool {
 	return slices.ContainsFunc(f.endpoints, func(queue *endpointQueue) bool { return queue.getStartedCount() > 0 })
+}
+
+// IsWithinShares reports whether no endpoint has more attempts in flight than this group's share of its max_concurrency.
+func (f *Scheduler) IsWithinShares() bool {
+	return !slices.ContainsFunc(f.endpoints, func(queue *endpointQueue) bool {
+		endpoint := f.getEndpoint(queue.name)
+		return queue.countInFlight() > f.getLimits(&endpoint).maxConcurrency
+	})
+}
+
+func (f *Scheduler) getLimits(endpoint *platform.Endpoint) groupLimits {
+	return newGroupLimits(endpoint, f.State.ShareIndex, max(1, f.State.ShareCount))
 }
 
 // GetGate returns the gate in which jobs wait for the replay of their requests.
@@ -391,7 +406,7 @@ func (f *Scheduler) startJobs(queue *endpointQueue) {
 		return
 	}
 	// A request is claimed only for a free slot, because a claim delays a cancellation, and a crash makes its outcome unknown.
-	limits := newGroupLimits(&endpoint, f.State.OwnerIndex, max(1, f.State.OwnerCount))
+	limits := f.getLimits(&endpoint)
 	if f.isClaimingPaused && !endpoint.ReadOnly {
 		limits.maxConcurrency = 0
 	}
