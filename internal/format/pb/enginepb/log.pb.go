@@ -284,7 +284,9 @@ type Entry struct {
 	FullAudit bool       `protobuf:"varint,21,opt,name=full_audit,json=fullAudit,proto3" json:"full_audit,omitempty"`
 	BackupCut *BackupCut `protobuf:"bytes,22,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
 	// A change ends an epoch of the archive before this entry. Apply ignores it.
-	ArchiveEpoch   uint64           `protobuf:"varint,36,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"`
+	ArchiveEpoch uint64 `protobuf:"varint,36,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"`
+	// The aborts that were decided before this log time no longer wait for the archive's cut.
+	ArchiveCutTime int64            `protobuf:"varint,37,opt,name=archive_cut_time,json=archiveCutTime,proto3" json:"archive_cut_time,omitempty"`
 	RestoreUpdates []*RestoreUpdate `protobuf:"bytes,23,rep,name=restore_updates,json=restoreUpdates,proto3" json:"restore_updates,omitempty"`
 	ShardMap       *ShardMap        `protobuf:"bytes,24,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
 	Configuration  *Configuration   `protobuf:"bytes,25,opt,name=configuration,proto3" json:"configuration,omitempty"`
@@ -576,6 +578,13 @@ func (x *Entry) GetBackupCut() *BackupCut {
 func (x *Entry) GetArchiveEpoch() uint64 {
 	if x != nil {
 		return x.ArchiveEpoch
+	}
+	return 0
+}
+
+func (x *Entry) GetArchiveCutTime() int64 {
+	if x != nil {
+		return x.ArchiveCutTime
 	}
 	return 0
 }
@@ -2357,7 +2366,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xe8\x13\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x92\x14\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2400,7 +2409,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"full_audit\x18\x15 \x01(\bR\tfullAudit\x12;\n" +
 	"\n" +
 	"backup_cut\x18\x16 \x01(\v2\x1c.reprise.engine.v1.BackupCutR\tbackupCut\x12#\n" +
-	"\rarchive_epoch\x18$ \x01(\x04R\farchiveEpoch\x12I\n" +
+	"\rarchive_epoch\x18$ \x01(\x04R\farchiveEpoch\x12(\n" +
+	"\x10archive_cut_time\x18% \x01(\x03R\x0earchiveCutTime\x12I\n" +
 	"\x0frestore_updates\x18\x17 \x03(\v2 .reprise.engine.v1.RestoreUpdateR\x0erestoreUpdates\x128\n" +
 	"\tshard_map\x18\x18 \x01(\v2\x1b.reprise.engine.v1.ShardMapR\bshardMap\x12F\n" +
 	"\rconfiguration\x18\x19 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\x12@\n" +

@@ -242,6 +242,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ArchiveCutTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveCutTime))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.ArchiveEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveEpoch))
 		i--
@@ -2439,6 +2446,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ArchiveEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveEpoch))
 	}
+	if m.ArchiveCutTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveCutTime))
+	}
 	if m.LatestTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestTime))
 	}
@@ -4311,6 +4321,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ArchiveEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveCutTime", wireType)
+			}
+			m.ArchiveCutTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveCutTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9845,6 +9874,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ArchiveEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveCutTime", wireType)
+			}
+			m.ArchiveCutTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveCutTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
