@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform/objectstore"
+	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/archive"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -106,11 +107,19 @@ func (a *revocationArchiver) updateArchive(ctx context.Context, url string) erro
 	return err
 }
 
+// hasLeftEarlierArchive is false while the group still uses an archive that the topology file no longer names. A restore would
+// take that one for complete.
+func (a *revocationArchiver) hasLeftEarlierArchive(ctx context.Context) bool {
+	url := a.configuration.Load().archive.URL
+	hasLeft, _ := callReplica(ctx, a.node, notLeader, func(r *replica.Replica, done func(bool, *reprisev1.Error)) { done(r.Archive.UsesOnlyStore(url), nil) })
+	return hasLeft
+}
+
 // waitForArchive keeps a revocation from being acknowledged before a restore would find it.
 func (a *revocationArchiver) waitForArchive(ctx context.Context, entries []*reprisev1.RegistryEntry) *reprisev1.Error {
 	ctx, cancel := context.WithTimeout(ctx, revocationArchiveTimeout)
 	defer cancel()
-	for slices.ContainsFunc(entries, isRevocation) && !a.isArchiveCurrent() {
+	for slices.ContainsFunc(entries, isRevocation) && (!a.isArchiveCurrent() || !a.hasLeftEarlierArchive(ctx)) {
 		if !contexttime.Sleep(ctx, revocationPollInterval) {
 			// A client would retry UNAVAILABLE until its timeout, and report the error of another attempt.
 			return reprisev1.NewError(rpc.FailedPrecondition,

@@ -279,6 +279,7 @@ func (h *archiveHost) HandleRelease(cutIndex, releasedIndex uint64) {
 	if h.isRecorded {
 		h.leadership.leader.ReleaseClaims(releasedIndex)
 		h.answerWaiters(cutIndex)
+		h.leadership.leader.ReleaseAborts(h.archiver.GetCutTime())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/format/storeurl"
 )
 
 const (
@@ -38,6 +39,15 @@ func (s *ArchiveService) WaitForArchive(done func(struct{}, *request.Error)) {
 			h.leadership.leader.AwaitArchiveEpoch()
 		}
 	})
+}
+
+// UsesOnlyStore reports whether the group is known to use no other archive than that at url, which may be empty.
+func (s *ArchiveService) UsesOnlyStore(url string) bool {
+	h := s.host
+	if h.machine.state == nil || h.machine.state.GetConfiguration() == nil {
+		return h.record.latest.url == "" || storeurl.HasSameStore(h.record.latest.url, url)
+	}
+	return h.url == "" || storeurl.HasSameStore(h.url, url)
 }
 
 func (h *archiveHost) answerWaiters(cutIndex uint64) {

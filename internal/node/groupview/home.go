@@ -212,6 +212,9 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 		}
 	case reprisev1.WaitKind_WAIT_KIND_RELEASE:
 		wait.Description, wait.Groups, wait.TimeoutTimeMicros = "the release of its holds in "+programtext.FormatGroups(ending.Awaited), ending.Awaited, ending.ReleaseTimeoutTime
+		if len(ending.Awaited) == 0 {
+			wait.Description = "the report of its abort, which follows the archive's cut"
+		}
 	case reprisev1.WaitKind_WAIT_KIND_VERDICT:
 		wait.Description = "the verdict on the replicas' attestations"
 	case reprisev1.WaitKind_WAIT_KIND_PREPARE:

@@ -105,6 +105,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
 	// and each grant compares its time with the timeout.
 	s.runControl(int(entry.ControlAllowance))
+	s.timers.FireArchivalTimers(entry.ArchiveCutTime)
 	s.advanceMoves(entry)
 	s.advanceUpgrade(entry)
 	s.result.DeploymentsChanged = s.catalog.GetDeploymentRevision() != revision

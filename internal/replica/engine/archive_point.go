@@ -26,3 +26,6 @@ func (s *State) NewArchivePoint(index uint64, entry *enginepb.Entry) *archivepb.
 	}
 	return point
 }
+
+// GetUnarchivedAbortTime returns the log time of the first abort that waits for the archive's cut, or math.MaxInt64.
+func (s *State) GetUnarchivedAbortTime() int64 { return s.timers.GetFirstArchivalTime() }

@@ -120,6 +120,8 @@ func (s *State) handleTimer(timer timers.Timer) {
 		s.home.RepeatCheck(subject, operationID)
 	case timers.Release:
 		s.home.ExpireRelease(subject)
+	case timers.Archival:
+		s.home.HandleArchivedAbort(subject)
 	case timers.Withdrawal:
 		s.home.WithdrawPositions(subject)
 	case timers.QuarantinedRequest:

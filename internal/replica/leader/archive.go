@@ -7,12 +7,18 @@ func (l *Leader) ReleaseClaims(index uint64) {
 	l.postToDispatcher(func(d *dispatcher) { d.fetches.ReleaseClaims(index) })
 }
 
+// ReleaseAborts permits the reports of the aborts that were decided before cutTime.
+func (l *Leader) ReleaseAborts(cutTime int64) {
+	l.postToDispatcher(func(d *dispatcher) { d.archiveEpochs.SetCutTime(cutTime) })
+}
+
 // AwaitArchiveEpoch is proposals.ArchiveEpochs.AwaitEnd.
 func (l *Leader) AwaitArchiveEpoch() {
 	l.postToDispatcher(func(d *dispatcher) { d.archiveEpochs.AwaitEnd() })
 }
 
 func (d *dispatcher) endDueArchiveEpoch() {
+	d.archiveEpochs.AdvanceAborts(d.state.UnarchivedAbortTime, d.clock.GetTime)
 	if d.state.HasArchive() {
 		d.archiveEpochs.EndDueEpoch()
 	}

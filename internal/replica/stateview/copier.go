@@ -79,7 +79,7 @@ func (c *Copier) updateSummary() {
 	s, state := &c.summary, c.state
 	s.Time, s.Usage, s.HasBacklog = state.GetTime(), state.GetUsage(), state.HasBacklog()
 	s.IsQuiesced = state.IsQuiesced()
-	s.AwaitsResumption = state.AwaitsResumption()
+	s.AwaitsResumption, s.UnarchivedAbortTime = state.AwaitsResumption(), state.GetUnarchivedAbortTime()
 	s.nextTimerTime, s.monotonicTimerDelay = state.GetNextTimerTime(), state.GetMonotonicTimerDelay()
 	// Apply replaces the configuration instead of modifying it.
 	s.BackupEpoch, s.Configuration = state.GetBackupCut().GetEpoch(), state.GetConfiguration()

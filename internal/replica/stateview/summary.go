@@ -22,8 +22,10 @@ type Summary struct {
 	BackupEpoch uint64
 	// AwaitsResumption is engine.State.AwaitsResumption.
 	AwaitsResumption bool
-	Configuration    *enginepb.Configuration
-	Exclusion        *enginepb.Exclusion
+	// UnarchivedAbortTime is engine.State.GetUnarchivedAbortTime.
+	UnarchivedAbortTime int64
+	Configuration       *enginepb.Configuration
+	Exclusion           *enginepb.Exclusion
 	// IsQuiesced is the result of engine.State.IsQuiesced.
 	IsQuiesced bool
 	HasBacklog bool

@@ -212,6 +212,7 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	t.awaitParticipants()
 	t.Ending.ReleaseTimeoutTime = s.Root.Time + ReleaseTimeout.Microseconds()
 	s.timers.Insert(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
+	s.awaitArchive(t)
 	abort := s.exchange.NewMessage(exchange.KindAbort, t.Number)
 	var followUp *Transaction
 	var kept []progress.Effect
@@ -254,7 +255,7 @@ func (s *State) HandleAborted(source int, number uint64) {
 	if t := s.transactions.ModifyRecord(number); t != nil {
 		t.removeAwaited(source)
 		// The caller of releaseAborted has paid for the report if source is this group.
-		if len(t.Ending.Awaited) == 0 && (source == s.Group || s.takeOutcomeWork(t)) {
+		if len(t.Ending.Awaited) == 0 && !s.timers.Contains(t.getArchivalTimer()) && (source == s.Group || s.takeOutcomeWork(t)) {
 			s.reportAbort(t)
 		}
 	}
@@ -264,6 +265,7 @@ func (s *State) reportAbort(t *Transaction) {
 	s.timers.Delete(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
 	s.abortedDeadlines.Delete(memory.Event{Time: uint64(t.GetDeadline()), Subject: t.Number})
 	s.extensions.removeTransaction(t)
+	s.timers.Delete(t.getArchivalTimer())
 	outcome := s.History.NewOutcome()
 	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message
 	outcome.Result = progress.FindStageStart(t.Record).GetResult()

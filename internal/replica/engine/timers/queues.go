@@ -19,12 +19,16 @@ const (
 	// The remaining queues follow the log time instead of the timer clock.
 	queueRetries
 	timerQueueCount
+	// queueArchival follows Entry.archive_cut_time, and takes no turn.
+	queueArchival = timerQueueCount
 )
 
 const (
 	timerQueueShift = 58
 	// timerQuantum is the number of timers in one turn.
 	timerQuantum = 16
+	// maxArchivalCount is the number of Archival timers that one entry fires.
+	maxArchivalCount = 256
 )
 
 // Behind a backlog, the deadlines of the last recentDeadlineAge get 1/recentDeadlineDivisor of an entry's allowance.
@@ -43,6 +47,8 @@ func (k Kind) getQueue() timerQueue {
 		return queueSleeps
 	case Message, HeldMessage, Retention:
 		return queueTTLs
+	case Archival:
+		return queueArchival
 	}
 	return queueRetries
 }
@@ -73,6 +79,9 @@ func (s *State) GetNextTimerTime() int64 {
 		_, logTime := s.findFirstTimer(queue)
 		nextTime = min(nextTime, logTime)
 	}
+	if s.IsQuiesced() {
+		nextTime = min(nextTime, s.GetFirstArchivalTime())
+	}
 	if nextTime > s.Root.Time && s.IsQuiesced() {
 		return math.MaxInt64
 	}
@@ -85,6 +94,31 @@ func (s *State) GetFirstTTLTime() int64 {
 		return timer.GetTime()
 	}
 	return math.MaxInt64
+}
+
+// GetFirstArchivalTime returns the time of the first Archival timer, or math.MaxInt64.
+func (s *State) GetFirstArchivalTime() int64 {
+	_, logTime := s.findFirstTimer(queueArchival)
+	return logTime
+}
+
+// FireArchivalTimers fires the Archival timers before cutTime, within the budget. During an upgrade it fires all, because
+// the log time stands still.
+func (s *State) FireArchivalTimers(cutTime int64) {
+	if s.IsQuiesced() {
+		cutTime = math.MaxInt64
+	}
+	if s.GetFirstArchivalTime() >= cutTime {
+		return
+	}
+	s.UsedWork = 0
+	for firedCount := 0; firedCount < maxArchivalCount && s.HasWork(); firedCount++ {
+		timer, logTime := s.findFirstTimer(queueArchival)
+		if logTime >= cutTime {
+			return
+		}
+		s.Fire(timer)
+	}
 }
 
 // FireTimers fires up to allowance due timers, within the budget.

@@ -79,6 +79,7 @@ const (
 	OverflowCheck Kind = 94 // The next attempt to prepare or commit a credit, by reference.
 
 	Confirmation Kind = 95 // The next attempt to confirm the timeout of a waiting hold, by reference.
+	Archival     Kind = 96 // An aborted transaction's wait for the archive's cut, at the log time of the abort.
 
 	Handover Kind = 100 // It has no handler, and only causes an entry in which a move can advance.
 )

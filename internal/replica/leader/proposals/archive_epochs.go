@@ -1,6 +1,7 @@
 package proposals
 
 import (
+	"math"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -8,12 +9,15 @@ import (
 
 // The durations of an epoch. Each epoch costs every group an upload, so an archive gets up to 40 objects per second and group.
 const (
-	// awaitedEpochDuration applies if a claim or a client waits for the epoch's end.
+	// awaitedEpochDuration applies if a claim, an abort or a client waits for the epoch's end.
 	awaitedEpochDuration = 25 * time.Millisecond
 	// busyEpochDuration bounds the acknowledged writes that a disaster loses.
 	busyEpochDuration = 200 * time.Millisecond
 	idleEpochDuration = idleEntryInterval
 )
+
+// MaxAbortDelay is how long the report of an abort waits for the cut. A failed archive must not make deadlines late.
+const MaxAbortDelay = 400 * time.Millisecond
 
 // ArchiveEpochs divides the log into the epochs of package archive.
 type ArchiveEpochs struct {
@@ -25,6 +29,8 @@ type ArchiveEpochs struct {
 	startTime    time.Duration
 	commandCount int
 	isAwaited    bool
+	// cutTime is that of SetCutTime, and entryCutTime the Entry.archive_cut_time for the aborts that it releases, or zero.
+	cutTime, entryCutTime int64
 }
 
 // NewArchiveEpochs continues after lastEpoch, which is that of the last entry or zero.
@@ -53,6 +59,24 @@ func (e *ArchiveEpochs) ObserveEpoch(epoch uint64) {
 // AwaitEnd shortens the present epoch.
 func (e *ArchiveEpochs) AwaitEnd() { e.isAwaited = true }
 
+// SetCutTime takes the time of the group's point in the cut.
+func (e *ArchiveEpochs) SetCutTime(cutTime int64) { e.cutTime = cutTime }
+
+// AdvanceAborts takes the time of the first abort that waits for the cut, or math.MaxInt64. It precedes each EndDueEpoch.
+func (e *ArchiveEpochs) AdvanceAborts(abortTime int64, getLogTime func() int64) {
+	e.entryCutTime = 0
+	if abortTime == math.MaxInt64 {
+		return
+	}
+	e.isAwaited = true
+	if cutTime := max(e.cutTime, getLogTime()-MaxAbortDelay.Microseconds()); abortTime < cutTime {
+		e.entryCutTime = cutTime
+		if e.proposals.IsEmpty() {
+			e.proposals.requestEntry()
+		}
+	}
+}
+
 // EndDueEpoch must be called at each tick and before each round of proposals, while the group has an archive.
 func (e *ArchiveEpochs) EndDueEpoch() {
 	duration := idleEpochDuration
@@ -68,7 +92,7 @@ func (e *ArchiveEpochs) EndDueEpoch() {
 }
 
 func (e *ArchiveEpochs) fillEntry(entry *enginepb.Entry, commandCount int) {
-	entry.ArchiveEpoch = e.epoch
+	entry.ArchiveEpoch, entry.ArchiveCutTime = e.epoch, e.entryCutTime
 	e.commandCount += commandCount
 	e.isAwaited = e.isAwaited || len(entry.FetchClaims) > 0
 }

@@ -1,0 +1,66 @@
+package endtoend
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+func TestRestoreUndoesNoReportedAbort(t *testing.T) {
+	t.Parallel()
+	archiveDirectory, mountPoint := t.TempDir(), filepath.Join(t.TempDir(), "archive")
+	mountDirectory(t, mountPoint, archiveDirectory)
+	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + mountPoint})
+	var id string
+	// An abort that has waited for the timeout may lack its segment.
+	for number, duration := 0, proposals.MaxAbortDelay; duration >= proposals.MaxAbortDelay; number++ {
+		id = fmt.Sprint("original-", number)
+		d.startTransaction(id, "pay", id)
+		d.waitForArchive()
+		startTime := time.Now()
+		_, err := d.client.Cancel(d.ctx, id)
+		d.requireNoError(err)
+		duration = time.Since(startTime)
+	}
+	d.requireNoError(os.Remove(mountPoint))
+	d.cluster.Stop()
+	mountDirectory(t, mountPoint, archiveDirectory)
+	d.planRestore("The restore is exact")
+	requireCommand(t, true, "The restore is exact", "restore", "seal", d.getPlanPath(), "--stop-source")
+	d.startRestoredCluster()
+	d.submitJobs(id, id, "replaced")
+	d.resumeAndCheck()
+	d.requireOutcome(id, "cancelled")
+}
+
+func TestRevocationFailsUntilAnUnreachableArchiveIsAbandoned(t *testing.T) {
+	t.Parallel()
+	d, archiveDirectory := &archiveDrill{}, t.TempDir()
+	d.harness, _ = startConfiguredCluster(t, localcluster.Config{
+		Binary: getNodeExecutable(), Directory: t.TempDir(), Secure: true, Archive: topology.Archive{URL: "file://" + archiveDirectory},
+	})
+	revokeSubject := func(expectsSuccess bool, expectedText string) {
+		t.Helper()
+		credentials := d.cluster.GetCredentialsDirectory()
+		requireCommand(t, expectsSuccess, expectedText, "token", "revoke", "--subject=carrier", "--address", d.cluster.GetClientAddresses()[0],
+			"--ca", filepath.Join(credentials, "ca.crt"), "--token-file", filepath.Join(credentials, "admin.token"))
+	}
+	d.waitForArchive()
+	d.requireNoError(os.Rename(archiveDirectory, archiveDirectory+"-unreachable"))
+	d.saveFile(func(changed *topology.Topology) { changed.Archive = topology.Archive{} })
+	d.restartNodes(func() {})
+	d.requireNoError(d.cluster.WaitUntilReady(d.ctx))
+	revokeSubject(false, "the archive has not stored it")
+	d.requireNoError(os.Rename(archiveDirectory+"-unreachable", archiveDirectory))
+	d.waitUntil("the group has abandoned the archive", func() bool {
+		return strings.Contains(fmt.Sprint(d.client.WaitForArchive(d.ctx)), "has no archive")
+	})
+	revokeSubject(true, "")
+}
