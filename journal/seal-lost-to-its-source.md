@@ -15,8 +15,9 @@ Placing a seal far ahead and filling the gap needs no help from the source. It w
 **A mistake on the way.** `isDamage` counted `io.EOF`, which a closed connection also returns. A damaged mark stops the source, so one such error would have stopped a cluster for good.
 Only a short header is damage now.
 
-A source that cannot reach the store has never seen the seal. It commits, but sends no request with effects.
+A second test found that a group without the store kept committing beside a sealed one, so the seal now reaches all groups.
+A source of which no node can reach the store has never seen it. It commits, but sends no request with effects.
 
 **Cost.** One request per group and second.
 
-**Tests.** `TestSourceStopsForAnotherStoreAndForASeal`, `TestNewLeaderFreesAFullBucketAndLosesToADistantSeal`. `TestSealedSourceStops` now restarts its nodes without the store, and deletes their seals for its final checks.
+**Tests.** `TestSourceStopsForAnotherStoreAndForASeal`, `TestNewLeaderFreesAFullBucketAndLosesToADistantSeal`, `TestSealReachesAGroupWithoutTheStore`. `TestSealedSourceStops` now restarts its nodes without the store, and deletes their seals for its final checks.

@@ -136,6 +136,7 @@ func (h *archiveHost) handleTick() {
 		h.consensus.RetainLogAfter(h.archiver.GetArchivedIndex())
 	}
 	h.updateRecord()
+	h.announceSeal()
 	h.expireWaiters()
 }
 
@@ -160,10 +161,27 @@ func (h *archiveHost) receiveStatus(status *peerpb.Status) {
 	if h.archiver != nil && status.ArchiveUrl == h.url {
 		h.archiver.ObserveArchivedIndex(status.ArchivedIndex)
 	}
-	if status.ArchiveSuccessor != "" && h.record.latest.successor == "" {
-		h.Halt(archive.SealError{Successor: status.ArchiveSuccessor})
-	}
+	h.receiveSeal(status.ArchiveSuccessor)
 	h.updateRecord()
+}
+
+// receiveSeal takes the ArchiveSuccessor in a status from any group.
+func (h *archiveHost) receiveSeal(successor string) {
+	if successor != "" && h.record.latest.successor == "" {
+		h.Halt(archive.SealError{Successor: successor})
+	}
+}
+
+// announceSeal tells one node of each other group, which may be unable to read the store.
+func (h *archiveHost) announceSeal() {
+	if h.record.latest.successor == "" || h.machine.state == nil {
+		return
+	}
+	for _, group := range h.machine.state.GetShardMap().ListGroups() {
+		if group != h.self.Group {
+			h.peers.Send(platform.NodeID{Group: group, Slot: h.self.Slot}, &peerpb.Frame{Status: &peerpb.Status{ArchiveSuccessor: h.record.latest.successor}})
+		}
+	}
 }
 
 func (h *archiveHost) receivePoints(group int, frame *peerpb.Frame) {

@@ -62,6 +62,8 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, frame *peerpb.Frame) {
 	frame.ReadRequests = r.shardMap.refuseReads(from, frame.ReadRequests, r.IsLeading())
 	if frame.Status != nil && from.Group == r.config.Self.Group {
 		r.receiveStatus(from.Slot, frame.Status)
+	} else {
+		r.archive.receiveSeal(frame.Status.GetArchiveSuccessor())
 	}
 	if len(frame.FetchReplayRequests) > 0 && from.Group == r.config.Self.Group {
 		r.replayer.ReplayRequestedFetches(r.appliedIndex, frame.FetchReplayRequests)

@@ -64,3 +64,29 @@ func TestRevocationFailsUntilAnUnreachableArchiveIsAbandoned(t *testing.T) {
 	})
 	revokeSubject(true, "")
 }
+
+func TestUnmountedArchiveIsNotTakenForAbandoned(t *testing.T) {
+	t.Parallel()
+	archiveDirectory, emptyDirectory, mountPoint := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "archive")
+	mountDirectory(t, mountPoint, archiveDirectory)
+	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + mountPoint})
+	d.payJob("first")
+	mountDirectory(t, mountPoint, emptyDirectory)
+	d.submitJob("second")
+	d.waitForLostLog(1)
+	d.saveFile(func(changed *topology.Topology) { changed.Archive = topology.Archive{} })
+	for _, id := range d.cluster.GetTopology().ListNodeIDs() {
+		d.requireNoError(d.cluster.Reload(id))
+	}
+	hasMark := func(directory string) bool {
+		marks, _ := filepath.Glob(filepath.Join(directory, "*", "receipts", "group-0", "abandoned"))
+		return len(marks) > 0
+	}
+	d.waitUntil("the leader has marked the wrong directory", func() bool { return hasMark(emptyDirectory) })
+	d.waitForLostLog(1)
+	mountDirectory(t, mountPoint, archiveDirectory)
+	d.requireOutcome("second", "")
+	if !hasMark(archiveDirectory) {
+		t.Error("the group pays without its archive, which is not marked as abandoned")
+	}
+}

@@ -35,6 +35,11 @@ func (b *payoutBank) ServeHTTP(response http.ResponseWriter, request *http.Reque
 		fmt.Fprint(response, 1)
 		return
 	}
+	// A client of another test may still call the port, which one of its nodes has had.
+	if request.Header.Get(signing.IdempotencyKeyHeader) == "" {
+		http.NotFound(response, request)
+		return
+	}
 	b.mutex.Lock()
 	isLost, reply := strings.Contains(string(body), "lost"), fmt.Append(nil, len(b.payments)+1)
 	stalls := (isLost || strings.Contains(string(body), "unanswered")) && !slices.Contains(b.stalledBodies, string(body))

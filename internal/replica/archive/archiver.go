@@ -305,9 +305,10 @@ func (a *Archiver) RequestDetachment() (mayDetach bool) {
 		a.Loop.Submit(platform.QueueArchiveRead, func() func() {
 			err := a.Group.markAbandoned()
 			// A restore that has sealed the log before the mark may have missed it. A shorter log may be that of another store.
-			tail, successor, tailErr := a.Group.ReadTail()
-			isSameStore := isDamage(tailErr) || tailErr == nil && tail.GetLastIndex() >= archivedIndex
-			return func() { detach.isMarking, detach.isMarked = false, err == nil && isSameStore && successor == "" }
+			tail, successor, tailErr := a.Group.readConfirmedTail()
+			isSameStore := tailErr == nil && tail.GetLastIndex() >= archivedIndex
+			hasMark, _ := a.Group.isAbandoned() // The store may have been mounted since the creation.
+			return func() { detach.isMarking, detach.isMarked = false, err == nil && isSameStore && hasMark && successor == "" }
 		})
 	}
 	return detach.isMarked || now-max(detach.startTime, a.progressTime) >= detachTimeout

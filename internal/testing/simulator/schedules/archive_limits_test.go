@@ -1,0 +1,75 @@
+package schedules
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/replica/archive"
+	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+func TestAbortWaitsForTheArchiveUnlessThatHasFailed(t *testing.T) {
+	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
+		requireAbortDuration := func(minDuration, maxDuration time.Duration) {
+			startTime := s.World.Now()
+			s.requireOutcome(s.startScript(0, script.Instruction{Kind: script.KindFail}), "requested_failure")
+			duration := s.World.Now() - startTime
+			s.require(duration >= minDuration && duration <= maxDuration, "the abort takes %v, expected %v to %v", duration, minDuration, maxDuration)
+		}
+		s.World.RunFor(2 * time.Second)
+		requireAbortDuration(0, proposals.MaxAbortDelay/2)
+		s.Archive.IsUnreachable = func(*simulator.Node) bool { return true }
+		requireAbortDuration(proposals.MaxAbortDelay, proposals.MaxAbortDelay+100*time.Millisecond)
+		s.Archive.IsUnreachable = nil
+	})
+}
+
+// The report cannot wait for the archive without making deadlines late.
+func TestKnownIssueAbortDuringAnArchiveOutageIsUndone(t *testing.T) {
+	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
+		s.Archive.IsUnreachable = func(*simulator.Node) bool { return true }
+		earlierSequence, _ := s.Checker.GetState(0).GetHistoryPosition()
+		s.requireOutcome(s.startScript(0, script.Instruction{Kind: script.KindFail}), "requested_failure")
+		var violation error
+		if cut := s.selectArchiveCut(); cut.LossCause == "" && cut.Groups[0].Point.HistorySequence <= earlierSequence {
+			violation = errors.New("an exact restore lacks a reported abort")
+		}
+		testkit.ExpectFailure(s.t, violation)
+		s.Archive.IsUnreachable = nil
+	})
+}
+
+func TestKnownIssueRollbackInTheDisasterLooksExact(t *testing.T) {
+	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
+		earlierNames := s.Archive.Store.ListRecursively("")
+		s.requireOutcome(s.startArchivedPayment(), committed)
+		for _, name := range s.Archive.Store.ListRecursively("") {
+			if !slices.Contains(earlierNames, name) {
+				defer s.deleteLastObjects(name, 1)()
+			}
+		}
+		var violation error
+		if cut, err := s.Archive.SelectCut(); err == nil && cut.LossCause == "" {
+			violation = errors.New("an exact restore lacks a payment")
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+func TestSealReachesAGroupWithoutTheStore(t *testing.T) {
+	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
+		s.Archive.IsUnreachable = func(node *simulator.Node) bool { return node.ID.Group == 1 }
+		s.require(archive.Seal(&s.Archive.Store, "simulated.restored-plan") == nil, "the seal has failed")
+		s.World.RunFor(3 * time.Second)
+		s.require(s.FindLeader(1) == nil, "group 1 has a leader, expected none")
+		s.Archive.IsUnreachable = nil
+		err := s.RemoveSeals()
+		s.require(err == nil, "the seals cannot be removed: %v", err)
+	})
+}
