@@ -13,6 +13,7 @@ archive was exact, and repeated 20 of 20 payments. The same followed from an add
 - A segment gets its receipt only if its predecessor exists after its creation. Without a receipt it releases nothing, and no replica continues after it.
 - Each replica stores the archived index once a second. An archive's first claim is released only once a majority has stored one.
 - A replica that finds a shorter log ends its lease, raises the alarm, and leaves a mark with the missing index for a restore.
+- `restore node` stores the URL too, and the new cluster begins its log only beside its plan. A second test found that gap.
 - The mark of an abandoned archive counts only if that store has the confirmed log. The first version took a segment without a receipt for that, and a second test paid twice with it.
 - A restore is exact only if every group of the latest shard map has a log that ends within a minute of the stop. `plan` says when it falls back to the previous cluster.
 - Each leader compares one other group's log with its announcements every 10 s, so groups that never shared a store raise the alarm.
@@ -31,6 +32,7 @@ One group keeps the minute, because the others record its end, and its survivors
 `TestKnownIssueRollbackInTheDisasterLooksExact` shows it.
 
 **Cost.** One more request per segment, before its receipt; its latency was not measured. One small synced file per node and second. An exact restore needs the stop time to within 10 s.
+If one group was lost over a minute before the others stopped, `restore orphans` refuses, and the services' lists are needed: that group may have left the archive without a mark.
 
 **Tests.** `TestSourceStopsForAnotherStoreAndForASeal`, `TestAddedGroupWithoutTheArchiveMakesARestoreLossy`, `TestUnmountedArchiveIsNotTakenForAbandoned`,
 `TestReplicaThatFindsARollbackLeavesEvidence`, `TestExactRestoreNeedsARecentEndOfEachLog`.

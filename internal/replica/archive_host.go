@@ -84,13 +84,13 @@ func (h *archiveHost) followConfiguration() {
 	h.consensus.RetainLogAfter(0)
 	var store platform.ObjectStore
 	store, h.openFailure = h.openStore(url)
-	if h.openFailure == nil {
+	if known := h.record.latest; h.openFailure == nil {
 		h.archiver = archive.NewArchiver(archive.Config{
 			Group: archive.Timeline{Store: store, ClusterID: h.clusterID}.GetGroup(h.self.Group), URL: url, Slot: h.self.Slot, Host: h,
-			InitialGroupCount: h.initialGroupCount,
-			Loop:              h.loop, Logger: h.logger, FileSystem: h.fileSystem, ReadLog: h.consensus.ReadStoredEntries, Lease: h.lease,
+			InitialGroupCount: h.initialGroupCount, RequiresPlan: storeurl.HasSameStore(known.url, url),
+			Loop: h.loop, Logger: h.logger, FileSystem: h.fileSystem, ReadLog: h.consensus.ReadStoredEntries, Lease: h.lease,
 		})
-		if known := h.record.latest; known.successor != "" {
+		if known.successor != "" {
 			h.archiver.Stop()
 		} else if storeurl.HasSameStore(known.url, url) {
 			h.archiver.ObserveArchivedIndex(known.archivedIndex)

@@ -21,11 +21,21 @@ const (
 
 // archiveFacts is what a replica has learned from the archive's store, or from its peers.
 type archiveFacts struct {
-	// archivedIndex is an entry that the log at url has had. Both are set, or neither.
+	// archivedIndex is an entry that the log at url has had. It is zero with a url only before the first upload of a restored cluster.
 	url           string
 	archivedIndex uint64
 	// successor is the ID of the cluster whose restore has sealed the archive, or empty.
 	successor string
+}
+
+func (f archiveFacts) writeFile(fileSystem platform.FileSystem, path string) error {
+	payload := wire.Encode(&peerpb.Status{ArchiveUrl: f.url, ArchivedIndex: f.archivedIndex, ArchiveSuccessor: f.successor})
+	return disk.WriteChecksummedFile(fileSystem, path, archiveRecordVersion, payload)
+}
+
+// RecordRestoredArchive tells the new replica in directory that the archive at url has the plan of its restore.
+func RecordRestoredArchive(fileSystem platform.FileSystem, directory, url string) error {
+	return archiveFacts{url: url}.writeFile(fileSystem, filepath.Join(directory, consensus.ArchiveRecordPath))
 }
 
 // archiveRecord keeps the archiveFacts in a file, because the store cannot repeat them after a restart if it is unreachable,
@@ -71,9 +81,8 @@ func (r *archiveRecord) startDueWrite() {
 		return
 	}
 	r.isWriting, r.nextWriteTime = true, now+archiveRecordInterval
-	payload := wire.Encode(&peerpb.Status{ArchiveUrl: facts.url, ArchivedIndex: facts.archivedIndex, ArchiveSuccessor: facts.successor})
 	r.loop.Submit(platform.QueueMaintenance, func() func() {
-		err := disk.WriteChecksummedFile(r.fileSystem, r.path, archiveRecordVersion, payload)
+		err := facts.writeFile(r.fileSystem, r.path)
 		return func() {
 			r.isWriting = false
 			if err == nil {

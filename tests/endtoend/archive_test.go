@@ -84,13 +84,17 @@ func (d *archiveDrill) restoreNode(expectsSuccess bool, expectedText string, gro
 
 // startRestoredCluster also repeats all writes.
 func (d *archiveDrill) startRestoredCluster() {
-	d.cluster.Stop()
-	for _, id := range d.cluster.GetTopology().ListNodeIDs() {
-		d.restoreNode(true, "Restored", id.Group, id.Slot, filepath.Join(d.config.Directory, fmt.Sprintf("node-%d-%d", id.Group, id.Slot), "data"))
-	}
+	d.restoreAllNodes()
 	d.harness, _ = startConfiguredCluster(d.T, d.config)
 	for _, job := range d.jobs {
 		d.submitJobs(job, "queue-"+job, job)
+	}
+}
+
+func (d *archiveDrill) restoreAllNodes() {
+	d.cluster.Stop()
+	for _, id := range d.cluster.GetTopology().ListNodeIDs() {
+		d.restoreNode(true, "Restored", id.Group, id.Slot, filepath.Join(d.config.Directory, fmt.Sprintf("node-%d-%d", id.Group, id.Slot), "data"))
 	}
 }
 

@@ -34,7 +34,13 @@ func TestRestoreUndoesNoReportedAbort(t *testing.T) {
 	mountDirectory(t, mountPoint, archiveDirectory)
 	d.planRestore("The restore is exact")
 	requireCommand(t, true, "The restore is exact", "restore", "seal", d.getPlanPath(), "--stop-source")
-	d.startRestoredCluster()
+	d.restoreAllNodes()
+
+	// The restored cluster begins no log in an empty mount point.
+	mountDirectory(t, mountPoint, t.TempDir())
+	d.harness, _ = startConfiguredCluster(t, d.config)
+	d.waitForLostLog(0)
+	mountDirectory(t, mountPoint, archiveDirectory)
 	d.submitJobs(id, id, "replaced")
 	d.resumeAndCheck()
 	d.requireOutcome(id, "cancelled")

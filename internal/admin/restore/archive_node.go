@@ -92,7 +92,10 @@ func (s *ArchiveSource) writeReplica(ctx context.Context, target *topology.Topol
 				func(stateDirectory string) error { return replay.WriteRestored(stateDirectory, *options) })
 		})
 	})
-	return parts.Wait()
+	if err := parts.Wait(); err != nil || s.plan.IsRehearsal {
+		return err
+	}
+	return replica.RecordRestoredArchive(disk.OS{}, stagingDirectory, s.plan.URL)
 }
 
 // readArchivedHistory verifies the hash chain of the blocks up to point.

@@ -59,11 +59,13 @@ type Config struct {
 	URL               string
 	Slot              int
 	InitialGroupCount int
-	Host              Host
-	Loop              platform.Loop
-	Logger            *slog.Logger
-	FileSystem        platform.FileSystem
-	ReadLog           LogReader
+	// RequiresPlan is set if the replica knows this archive already. A store with neither its log nor its plan is then another one.
+	RequiresPlan bool
+	Host         Host
+	Loop         platform.Loop
+	Logger       *slog.Logger
+	FileSystem   platform.FileSystem
+	ReadLog      LogReader
 	// Lease is renewed by each upload.
 	Lease *platform.Lease
 }
@@ -105,7 +107,10 @@ type detachment struct {
 func NewArchiver(config Config) *Archiver {
 	return &Archiver{
 		Config: config, cut: cutTracker{self: config.Group.Number}, progressTime: config.Loop.Now(), snapshots: snapshotUploader{Config: config},
-		writer: &logWriter{Group: config.Group, url: config.URL, fileSystem: config.FileSystem, readLog: config.ReadLog, storedExecutables: map[executables.Digest]bool{}},
+		writer: &logWriter{
+			Group: config.Group, url: config.URL, requiresPlan: config.RequiresPlan, fileSystem: config.FileSystem, readLog: config.ReadLog,
+			storedExecutables: map[executables.Digest]bool{},
+		},
 	}
 }
 
@@ -308,7 +313,9 @@ func (a *Archiver) RequestDetachment() (mayDetach bool) {
 			tail, successor, tailErr := a.Group.readConfirmedTail()
 			isSameStore := tailErr == nil && tail.GetLastIndex() >= archivedIndex
 			hasMark, _ := a.Group.isAbandoned() // The store may have been mounted since the creation.
-			return func() { detach.isMarking, detach.isMarked = false, err == nil && isSameStore && hasMark && successor == "" }
+			return func() {
+				detach.isMarking, detach.isMarked = false, err == nil && isSameStore && hasMark && successor == ""
+			}
 		})
 	}
 	return detach.isMarked || now-max(detach.startTime, a.progressTime) >= detachTimeout

@@ -39,10 +39,10 @@ type LogReader func(firstIndex, lastIndex, maxBytes uint64) ([][]byte, error)
 // logWriter appends to a group's archived log. It is confined to the jobs of one queue.
 type logWriter struct {
 	Group
-	url            string
-	fileSystem     platform.FileSystem
-	readLog        LogReader
-	isStoreChecked bool
+	url                          string
+	fileSystem                   platform.FileSystem
+	readLog                      LogReader
+	requiresPlan, isStoreChecked bool
 	// storedExecutables is a cache.
 	storedExecutables map[executables.Digest]bool
 }
@@ -131,6 +131,11 @@ func (w *logWriter) findTail(request appendRequest) (*Header, error) {
 	if tail.GetLastIndex() < request.archivedIndex {
 		_ = w.markReachedIndex(request.archivedIndex) // The next attempt repeats it.
 		return nil, fmt.Errorf("%w: it ends at entry %d, but has had entry %d", errLostLog, tail.GetLastIndex(), request.archivedIndex)
+	}
+	if tail == nil && w.requiresPlan {
+		if err := checkObject(w.Store, w.getSharedName(planName)); err != nil {
+			return nil, markLostLog(err)
+		}
 	}
 	if isAbandoned, err := w.isAbandoned(); err != nil || isAbandoned {
 		return nil, cmp.Or(err, errors.New("the cluster has run without this archive in between, and needs a new url"))
