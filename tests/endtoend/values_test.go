@@ -34,7 +34,7 @@ func TestValuesMeanWhatEncodingJSONSays(t *testing.T) {
 	h := startCluster(t, localcluster.Config{GroupCount: 2, Endpoints: endpoints})
 	h.requireCommand(true, "", "deploy", executable)
 
-	const seedCount, minValidCount = 60, 10
+	const seedCount, minValidCount = 120, 10
 	channel, validCount := relay.FromClient.GetName(), 0
 	for seed := range uint64(seedCount) {
 		text, expected, expectedErr := payloadtest.NewSample(seed)

@@ -131,7 +131,7 @@ func DecodeStrictly(text []byte, target any) error {
 }
 
 // nullNumber matches the text of a Sample that has null for a number.
-var nullNumber = regexp.MustCompile(`(?i)"(revision|small|signed|unsigned|quoted|single|double|number|duration)": ?null|` +
+var nullNumber = regexp.MustCompile(`(?i)"(revision|small|signed|unsigned|quoted|single|double|number|duration|cents)": ?null|"quoted": ?"null"|` +
 	`"(bytes|digest)": ?\[[^\]]*null|"by_name": ?\{[^}]*null`)
 
 // NewSample returns the JSON text for seed, and what a program gets for it as a client's input.
