@@ -47,6 +47,15 @@ func TestClusterIsConvertedASecondTime(t *testing.T) {
 		h.restartNode(id)
 	}
 
+	// A node needs the bridge for its data, and also to join its group without any.
+	h.requireNoError(h.cluster.Kill(ids[4]))
+	withoutBridge := filepath.Join(t.TempDir(), "reprise")
+	h.requireNoError(os.Link(getNodeExecutable(), withoutBridge))
+	h.requireNodeRefusal(withoutBridge, ids[4], "go install "+buildinfo.Bridge5.GetPackagePath())
+	h.requireNoError(h.cluster.Erase(ids[4]))
+	h.restartNode(ids[4])
+	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
+
 	// The converted nodes would refuse a node that spells its address differently.
 	respelled, err := topology.Load(h.cluster.GetTopologyPath())
 	h.requireNoError(err)
@@ -81,4 +90,6 @@ func TestClusterIsConvertedASecondTime(t *testing.T) {
 	if count := h.countLogText("upgraded without this node"); count > 0 {
 		t.Errorf("%d nodes have rebuilt their replicas, expected none", count)
 	}
+	h.requireNoError(h.cluster.Kill(ids[0]))
+	h.requireNodeRefusal(fourthRelease, ids[0], platform.ErrUnsupportedFormat.Error())
 }
