@@ -13,7 +13,8 @@ The plan was to run it unchanged with `REPRISE_FORMAT5_SUCCESSOR`. Reading it sh
 | Each start deletes `upgrade.tmp` if that old commit exists. | Nodes that restart around the commit lose their converted state. If three of a group do, it cannot rebuild. | It keeps a state with the new tag. |
 | A restart forgets the committed stages of rows on disk. | The upgrade's own restart would hide payments until the conversion. | It reads whole rows for its indexes, so it starts more slowly. |
 
-The second and third concern only clusters that were converted before. `TestClusterIsConvertedASecondTime` covers them.
+The second and third concern only clusters that were converted before. `TestClusterIsConvertedASecondTime` fails without either fix, and the
+interrupted upgrade in `tests/compatibility` without the last. The first versions of both tests passed without two of the fixes.
 
 Two bugs of the release do not affect the rows. It never stored a message's `recipient`, so there is nothing to export. The two fields that make its replicas diverge
 are not exported. That divergence can still occur on the bridge, and in the replay of an archived log, because its fix changes `Apply`.

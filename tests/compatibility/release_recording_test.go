@@ -53,6 +53,8 @@ type scriptCluster struct {
 	bank       *mockBank
 	commits    *commitLog
 	isRestored bool
+	// isReference is set while the earlier release finishes its own transactions.
+	isReference bool
 }
 
 // commitLog holds the timestamp of each reported commit.
@@ -232,6 +234,7 @@ func (r *recording) addReferenceKeys(t *testing.T) {
 	w := (&workspace{directory: t.TempDir()}).bindTest(t)
 	w.requireNoError(os.Symlink(r.getPath("reprise"), w.getPath("reprise")))
 	c := w.startRecordedCluster(r.getPath("reprise"), r)
+	c.isReference = true
 	c.finishTransactions()
 	for body, request := range c.bank.copyRequests() {
 		r.Requests[body] = bankRequest{request.Key, r.Requests[body].IsProcessed}

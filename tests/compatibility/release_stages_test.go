@@ -18,6 +18,9 @@ var stagesCase = releaseCase{
 		r.cancelTransaction("@early")
 	},
 	setup: func(r *caseRun) {
+		if r.isReference { // After a restart, the fourth release gives wrong answers about the stages of rows on disk.
+			return
+		}
 		r.startStages("committed")
 		r.startStages("late")
 		r.requireWait(r.getFollowUpID("@early"), "message")
@@ -40,7 +43,8 @@ var stagesCase = releaseCase{
 // startStages returns once the transaction waits in its second stage, and shows the result of the first.
 func (r *caseRun) startStages(name string) {
 	r.Helper()
-	r.startRequest(client.StartRequest{ID: "@" + name, Program: stagesName, Input: "$a $b' #" + name})
+	// A node that loads its indexes omits the record of a row on disk only if the input and the record are most of it.
+	r.startRequest(client.StartRequest{ID: "@" + name, Program: stagesName, Input: "$a $b' #" + name + " " + longText})
 	r.requireWait("@"+name, "message")
 	found, result := r.lookUpTransaction("@"+name), ""
 	if err := found.Result.Decode(&result); err != nil || found.Stage != 2 || result != "first" {

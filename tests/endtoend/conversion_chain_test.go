@@ -68,8 +68,9 @@ func TestClusterIsConvertedASecondTime(t *testing.T) {
 	h.restartNode(ids[1])
 
 	// A restarted node keeps its converted state, because it may learn of the commit before it could convert again.
-	const convertedText = "converted the sealed state"
-	expectedCount := h.countLogText(convertedText) + len(ids)
+	// No node hands over to its successor yet.
+	const convertedText, startText = "converted the sealed state", "node is listening"
+	expectedCount, expectedStartCount := h.countLogText(convertedText)+len(ids), h.countLogText(startText)+len(ids)
 	h.enterUpgradePhase(1, reprisev1.UpgradePhase_UPGRADE_PHASE_DRAINING)
 	h.enterUpgradePhase(1, reprisev1.UpgradePhase_UPGRADE_PHASE_SEALED)
 	for _, id := range ids {
@@ -81,8 +82,8 @@ func TestClusterIsConvertedASecondTime(t *testing.T) {
 		h.requireNoError(h.cluster.Restart(id))
 		h.waitUntil("the restarted node has converted", hasConverted)
 	}
-	if count := h.countLogText(convertedText); count > expectedCount {
-		t.Errorf("the nodes have converted %d times, expected %d", count, expectedCount)
+	if count, startCount := h.countLogText(convertedText), h.countLogText(startText); count > expectedCount || startCount > expectedStartCount {
+		t.Errorf("the nodes have converted %d times and started %d times, expected %d and %d", count, startCount, expectedCount, expectedStartCount)
 	}
 	h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
 	h.startTransaction("third", "access", orderAccess{Key: "key"})

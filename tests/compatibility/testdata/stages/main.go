@@ -1,5 +1,5 @@
 // Command stages has transactions with stages and follow-ups. It must build with the SDK of every release from format version 5 on.
-// Each input has a payer, a payee and a channel key, separated by spaces.
+// Each input begins with a payer, a payee and a channel key, separated by spaces.
 package main
 
 import (
@@ -27,13 +27,13 @@ func payInStages(tx *reprise.Tx, input string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		return "first", tx.Continue("stages", input)
+		return "first", tx.Continue("stages", input+" second")
 	}
 	reservation, err := balances.Reserve(tx, words[0], secondAmount)
 	if err != nil {
 		return "", err
 	}
-	tx.StartOnAbort(reprise.FollowUp{Program: "follow-up", Input: input, Reservations: []*reprise.Reservation{reservation}})
+	tx.StartOnAbort(reprise.FollowUp{Program: "follow-up", Input: strings.Join(words[:3], " "), Reservations: []*reprise.Reservation{reservation}})
 	return waitForMessage(tx, words[2]), reservation.Transfer(words[1], secondAmount)
 }
 
