@@ -38,9 +38,9 @@ type Cancellation struct {
 	// The waits that are not known to be blocked, in ascending order of id.
 	Awaited []*AwaitedOperation `protobuf:"bytes,6,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	Cuts    []*GroupCut         `protobuf:"bytes,7,rep,name=cuts,proto3" json:"cuts,omitempty"`
-	// The messages and publications before the cuts that the present stage has received and not rejected.
-	EarlyMessageCount uint32 `protobuf:"varint,8,opt,name=early_message_count,json=earlyMessageCount,proto3" json:"early_message_count,omitempty"`
-	// The number of consecutive stages that have committed without such a message.
+	// The operations of the present stage that have got a message or a publication before the cuts, and have not returned it.
+	EarlyOperations []uint32 `protobuf:"varint,8,rep,packed,name=early_operations,json=earlyOperations,proto3" json:"early_operations,omitempty"`
+	// The position of the present stage among those since the last that had early_operations, or zero in the first.
 	IdleStageCount uint32 `protobuf:"varint,9,opt,name=idle_stage_count,json=idleStageCount,proto3" json:"idle_stage_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -125,11 +125,11 @@ func (x *Cancellation) GetCuts() []*GroupCut {
 	return nil
 }
 
-func (x *Cancellation) GetEarlyMessageCount() uint32 {
+func (x *Cancellation) GetEarlyOperations() []uint32 {
 	if x != nil {
-		return x.EarlyMessageCount
+		return x.EarlyOperations
 	}
-	return 0
+	return nil
 }
 
 func (x *Cancellation) GetIdleStageCount() uint32 {
@@ -357,7 +357,7 @@ var File_reprise_engine_v1_cancellation_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_cancellation_proto_rawDesc = "" +
 	"\n" +
-	"$reprise/engine/v1/cancellation.proto\x12\x11reprise.engine.v1\"\xf0\x02\n" +
+	"$reprise/engine/v1/cancellation.proto\x12\x11reprise.engine.v1\"\xeb\x02\n" +
 	"\fCancellation\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
@@ -367,8 +367,8 @@ const file_reprise_engine_v1_cancellation_proto_rawDesc = "" +
 	"\n" +
 	"is_stopped\x18\x05 \x01(\bR\tisStopped\x12=\n" +
 	"\aawaited\x18\x06 \x03(\v2#.reprise.engine.v1.AwaitedOperationR\aawaited\x12/\n" +
-	"\x04cuts\x18\a \x03(\v2\x1b.reprise.engine.v1.GroupCutR\x04cuts\x12.\n" +
-	"\x13early_message_count\x18\b \x01(\rR\x11earlyMessageCount\x12(\n" +
+	"\x04cuts\x18\a \x03(\v2\x1b.reprise.engine.v1.GroupCutR\x04cuts\x12)\n" +
+	"\x10early_operations\x18\b \x03(\rR\x0fearlyOperations\x12(\n" +
 	"\x10idle_stage_count\x18\t \x01(\rR\x0eidleStageCount\"\x99\x01\n" +
 	"\x10AwaitedOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +

@@ -153,7 +153,6 @@ func (s *State) beginCancellation(t *Transaction) {
 	}
 	t.Cancellation = &enginepb.Cancellation{
 		Sequence: s.TakeSequence(), StartTime: s.Root.Time, HasWork: t.Runnable, Cuts: []*enginepb.GroupCut{s.NewCut()},
-		EarlyMessageCount: 1, // The present stage may have received one already.
 	}
 	s.Root.CancellationCount++
 	for _, pending := range t.Pending {
@@ -175,11 +174,18 @@ func (s *State) deleteCancellation(t *Transaction) {
 
 // continueCancellation is called when the next stage has inherited c.
 func continueCancellation(c *enginepb.Cancellation) {
-	c.IdleStageCount++
-	if c.EarlyMessageCount > 0 {
-		c.IdleStageCount, c.EarlyMessageCount = 0, 0
+	if len(c.EarlyOperations) > 0 {
+		c.IdleStageCount, c.EarlyOperations = 0, nil
 	}
-	c.HasWork = c.IdleStageCount < limits.MaxIdleStages
+	c.IdleStageCount++
+	c.HasWork = c.IdleStageCount <= limits.MaxIdleStages
+}
+
+// forgetEarlyMessage is called when the request with the given id returns what it was granted.
+func (t *Transaction) forgetEarlyMessage(requestID uint32) {
+	if c := t.Cancellation; c != nil {
+		c.EarlyOperations = slices.DeleteFunc(c.EarlyOperations, func(id uint32) bool { return id == progress.GetOperationID(requestID) })
+	}
 }
 
 // permitsStep reports whether the cancellation of t, if it has one, lets the next step run.
@@ -193,7 +199,6 @@ func (s *State) admitStep(t *Transaction, step *progress.Step) bool {
 	s.scheduleReview(t)
 	c := t.Cancellation
 	c.HasWork, c.IsRequested = false, c.IsRequested && !step.CancellationDisabled
-	c.EarlyMessageCount -= min(c.EarlyMessageCount, uint32(len(step.Rejections)))
 	if !c.IsRequested && !t.isBoundByDeadline() {
 		s.deleteCancellation(t)
 		return true

@@ -176,8 +176,8 @@ func (s *State) observeGrant(t *Transaction, source int, choice *programpb.Choic
 	cut := core.FindCut(t.Cancellation, source)
 	isEarly := sequence == exchange.EarlyPublication ||
 		slices.Contains(awaited.UncheckedGroups, uint32(source)) && (cut == nil || sequence <= cut.Sequence)
-	if isEarly {
-		t.Cancellation.EarlyMessageCount++
+	if isEarly && t.FindPending(awaited.Id) != nil { // Otherwise another answer has won.
+		t.Cancellation.EarlyOperations = append(t.Cancellation.EarlyOperations, progress.GetOperationID(awaited.Id))
 	}
 	if isEarly || awaited.IsPoll {
 		s.countAsWork(t, awaited.Id)

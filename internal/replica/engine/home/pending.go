@@ -157,6 +157,7 @@ func (s *State) isWithdrawnRequest(issued *progress.Operation, cancelledIDs []ui
 
 // cancelOperation releases whatever an operation was granted or still waits for.
 func (s *State) cancelOperation(t *Transaction, id uint32) {
+	t.forgetEarlyMessage(id)
 	groups := t.Participants
 	if pending := t.FindPending(id); pending != nil {
 		groups = pending.Groups

@@ -96,6 +96,7 @@ func (s *State) sendRejections(t *Transaction, rejections []*programpb.Rejection
 			t.RejectedOperations = slices.DeleteFunc(t.RejectedOperations, func(earlier uint32) bool { return earlier == id-progress.AttemptStride })
 		}
 		t.RejectedOperations = append(t.RejectedOperations, id)
+		t.forgetEarlyMessage(id)
 		s.sendReject(t, id)
 	}
 }
