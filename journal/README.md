@@ -5,6 +5,15 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 ## Decisions
 
+### Format 6
+
+- [Opening the data of the fourth release](format-version-6.md)
+- [Three old disks, a restored virtual machine, and a false vouch](old-disks-beyond-the-limit.md)
+- [Repeated runs of the tests with real processes](repeated-test-runs.md)
+- [Four schedules passed only by their seed](schedules-that-passed-by-their-seed.md)
+- [What a stage, a follow-up and a moved transaction inherit](stage-inheritance.md)
+- [A server that processes a stream beyond its GOAWAY](streams-beyond-goaway.md)
+
 ### Rules of format 5, which replace earlier entries on their subjects
 
 - [Apply decides a cancellation](cancellation-in-apply.md)
@@ -218,6 +227,11 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 These entries say who found a bug, how it showed, its cause, its fix and its test.
 
+- [An abandoned growth left the status unavailable](abandoned-growth.md)
+- [An abort hid the committed stages](abort-hides-stages.md)
+- [Added groups stopped with the initial ones](added-groups-without-registry-quorum.md)
+- [An alarm outlived the resolution of its request](alarm-outlives-resolution.md)
+- [The archive did not recover from a full or unreliable store](archive-did-not-recover.md)
 - [The automatic hold of a missing endpoint affects timers](automatic-hold-of-missing-endpoints.md)
 - [Backups chose unusable followers, and empty nodes could neither be restored nor go back](backup-and-restore-refusals.md)
 - [Binary bytes counted as invalid text](binary-bytes-as-invalid-text.md)
@@ -228,6 +242,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A branch deadlock from format version 3 outlasted the raise](branch-deadlock-across-the-raise.md)
 - [A bulk cancellation stalled other clients](bulk-cancellation-backlog.md)
 - [A burst of sleeps or TTLs delays other timers](burst-of-timers.md)
+- [Cancel never ended a loop of stages, and lost its subject](cancel-of-stage-loop.md)
+- [Cancel overtook a message that moved](cancel-overtakes-moved-message.md)
 - [A cancellation reported an unknown outcome that it knew](cancellation-after-lost-answer.md)
 - [A cancelled transaction was still open](cancellation-before-outcome.md)
 - [A cancellation overtook an acknowledged proof](cancellation-behind-backlog.md)
@@ -257,10 +273,12 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Five faults in the repair of lost map values](checking-the-map-repair.md)
 - [A rollback aborted contracts that start others](child-start-after-rollback.md)
 - [The guards against repeated chunks stopped correct groups](chunk-guards-stopped-correct-groups.md)
-- [The client's tests depended on the load of the machine](client-tests-in-virtual-time.md)
 - [A padded chunk size or a forbidden trailer loses a reply](chunk-sizes-and-trailers.md)
+- [The Python and TypeScript packages changed values](client-packages-changed-values.md)
+- [The client's tests depended on the load of the machine](client-tests-in-virtual-time.md)
 - [The Go client through a tunnel](client-through-tunnel.md)
 - [A fast clock let a timeout win against an acknowledged message](clock-skew-and-short-timeouts.md)
+- [More requests in flight than `max_concurrency`](concurrency-exceeded.md)
 - [Two cancellations of one transaction both lacked `duplicate`](concurrent-cancellations-lack-duplicate.md)
 - [A change of leader opened one connection per wait](connection-per-wait.md)
 - [The console collapsed repeated spaces](console-collapses-spaces.md)
@@ -274,6 +292,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [One wrong clock decided about credentials](credentials-and-wrong-clocks.md)
 - [Three ways in which a damaged node cost the group more than itself](damage-and-the-majority.md)
 - [The simulator did not damage the request that is sent](damage-of-the-sent-request.md)
+- [One flipped bit reached every replica and the archive](damaged-segment-spreads.md)
 - [A deadlock behind queued writers fails every writer](deadlock-behind-queued-writers.md)
 - [Probes of many lock upgrades stalled a group](deadlock-probe-cost.md)
 - [The probes of many lock waiters delay deadlines](deadlock-probes-delay-deadlines.md)
@@ -285,8 +304,10 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Deferred timeouts never fired, and saturated their group](deferred-timeouts-never-fire.md)
 - [Later holders made a delayed lock request time out](delayed-lock-requests.md)
 - [A delayed wait missed an expired message](delayed-wait-misses-message.md)
+- [A healthy node logged corruption under overlapping faults](deleted-snapshot-called-corrupt.md)
 - [`tx describe` did not show a waiting cancellation](describe-hides-waiting-cancellation.md)
 - [Diagnostics and secrets reached the wrong readers](diagnostics-and-secrets.md)
+- [Diagnostics reached tokens without the scope inspect](diagnostics-in-follow-ups.md)
 - [A distant leader never sent a fetch](distant-leader.md)
 - [Duplicates still filled a link below 8 Mbit/s](duplicates-on-slow-links.md)
 - [Map.Set erased undeclared fields](erased-undeclared-fields.md)
@@ -294,11 +315,14 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [An exclusion outlived its deployment](exclusion-outlives-deployment.md)
 - [An exclusion outlived a change of leader or of the machine](exclusion-outlives-its-cause.md)
 - [The cluster deleted the executable of an outcome that could still be exported](executable-of-retained-outcome.md)
+- [One deleted object broke all later restores](expired-archive-objects.md)
 - [Expired lock waits blocked others, or got the lock](expired-lock-waits.md)
 - [Expired results returned after a crash](expired-result-returns.md)
 - [A start with other content succeeded after `retention`](expired-start-digest.md)
 - [An expired wait gets a returned message](expired-wait-gets-returned-message.md)
 - [A failed group's expired waits delay each message of their key](expired-waits-delay-messages.md)
+- [One ReadExport stopped a group for good](export-timestamp-overflow.md)
+- [An extension beside the start was acknowledged without an effect](extension-beside-start.md)
 - [One failed link between two leaders stopped all commits across their groups](failed-link-between-leaders.md)
 - [One fast clock disabled the retries of idempotent fetches](fast-clock-ended-key-retention.md)
 - [A fast step waited until the slow steps of its batch had ended](fast-steps-behind-suspects.md)
@@ -307,6 +331,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A fence delayed receivers that could not receive its message](fence-ignores-filters.md)
 - [An undecided sender spread an outage to other groups](fence-spreads-an-outage.md)
 - [Deduplication compares a 32-bit float by its shortest digits](float32-deduplication.md)
+- [A follow-up lost its cause, its fallbacks, and the race with its parent's release](follow-up-loses-its-parent.md)
+- [An abort between stages compensated the leg that had committed](follow-up-of-committed-stage.md)
 - [A node deleted and moved files that were not its own](foreign-files-in-data-directory.md)
 - [A request was sent after the service had forgotten its key](forgotten-idempotency-key.md)
 - [A delayed request timed out on a lock that had been free](free-lock-times-out.md)
@@ -319,9 +345,11 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A restore changed idempotency keys](idempotency-key-after-restore.md)
 - [Results did not expire in an idle group](idle-retention.md)
 - [Ignoring the policies of missing endpoints causes early timeouts](ignored-policies-of-missing-endpoints.md)
+- [Text that a program ignores made a reply unusable](ignored-text-refused-reply.md)
 - [The API and an added endpoint implied `send` after a restore](implied-send-after-restore.md)
 - [An interrupted resume timed out lock waiters](interrupted-resume.md)
 - [A program's invalid message committed and was never delivered](invalid-program-message.md)
+- [An invalid value aborted a transaction that had paid](invalid-value-aborts-after-payment.md)
 - [The client chose between tunnels at random](isolated-tunnel.md)
 - [Small search bounds spread outages, and a deadlock had two victims](isolation-beyond-small-bounds.md)
 - [A kept message outlived the deduplication of its ID](kept-message-deduplication.md)
@@ -331,6 +359,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A leader that could not serve kept leading](leader-that-cannot-serve.md)
 - [A lease outlasted the suspension of its machine](lease-during-suspension.md)
 - [The limits of one step applied to a whole record](limits-of-long-replays.md)
+- [Lists omitted aborting transactions and new children](list-omits-aborting-and-new.md)
+- [Filtered lists omitted a drained group's transactions](lists-after-a-drain.md)
 - [A lock outlasts the report of its holder's commit](lock-of-reported-commit.md)
 - [A long cluster ID prevented backups](long-cluster-id.md)
 - [A cycle of more than 128 waits was not detected](long-deadlock-cycles.md)
@@ -342,13 +372,19 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Admission ignored the node's memory](memory-limits.md)
 - [The message of a reported commit was not there yet](message-of-a-reported-commit.md)
 - [A migration dropped a recorded price](migration-ignored-fields.md)
+- [A successful migration left transactions on the old code](migration-skips-stage.md)
+- [A migration to an archived deployment moved only some groups](migration-to-archived-deployment.md)
 - [Two replicas logged their hash, and the other three stopped](minority-hash-stopped-the-majority.md)
 - [A leader in the minority repeated answers](minority-leader-repeats-answers.md)
 - [A wrongly predicted step blocked a local transaction](mispredicted-blocked-step.md)
 - [A mispredicted failure stopped an intact log](mispredicted-failure-stopped-intact-log.md)
+- [A group without a majority state names no remedy if one replica has halted](missing-alarm-after-halted-replica.md)
+- [A move dropped the fallbacks of a migration, and the earliest deadline](move-drops-fallbacks-and-deadline.md)
+- [A move built a command larger than a log entry](move-exceeds-entry.md)
 - [A new leader retries a failed request during a cancellation](new-leader-retries-during-cancellation.md)
 - [A new leader skipped an equally loaded replica](new-leader-skips-loaded-replica.md)
 - [A non-idempotent retry lets a cancellation overtake a remote lock](non-idempotent-retry-hides-remote-lock.md)
+- [`null` became 0](null-becomes-zero.md)
 - [The previous Go client reported an unknown outcome for a refused cancellation](old-client-hides-refused-cancellation.md)
 - [During a rolling upgrade, a loaded follower's dissent was skipped](old-follower-skipped.md)
 - [During a rolling upgrade, every retry paid again](old-leader-misread-paid-at-every-retry.md)
@@ -358,13 +394,17 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [An open transaction kept its wrong read after the upgrade](open-transaction-keeps-its-misread.md)
 - [Starts that damaged other files, failed after a move, or raised an old alarm](operator-mistakes-at-start.md)
 - [Outcome count of stream batches](outcome-count-of-stream-batches.md)
+- [A deploy or pause through a node with an old shard map missed a group](outdated-shard-map-of-a-node.md)
 - [Overdue contracts aborted after a hold, and two undone fixes](overdue-held-requests.md)
 - [An overdue waiter of a failed group gets messages and locks](overdue-waiter-of-failed-group.md)
 - [A credit overflows although a reported debit has made room](overflow-after-reported-debit.md)
+- [An oversized body got a broken connection](oversized-body-breaks-connection.md)
 - [A growing map value overwrote its key](overwritten-map-key.md)
 - [Work that bypassed admission stopped a group](paced-chunks-and-child-starts.md)
+- [The client packages failed at a token's expiry and on a slow link](packages-token-rotation-and-slow-link.md)
 - [A `read` token got a panic's value through an audit's completion](panic-value-in-completion.md)
 - [One waiting parent blocked all reads of a counter](parent-blocks-reads.md)
+- [IsPatched was wrong in a branch that had ended](patch-in-branch.md)
 - [A paused deployment's code still decided outcomes](paused-code.md)
 - [Certificates from a fast clock could not be replaced](postdated-certificate.md)
 - [A prepared counter blocked reads during an unrelated outage](prepared-counter-blocks-reads.md)
@@ -380,25 +420,33 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A read across groups ended the leader's process](read-reply-size.md)
 - [The retry of a read named the healthy group](read-retry-names-healthy-group.md)
 - [An unchanged program could not migrate to its rebuild](rebuild-cannot-migrate.md)
+- [A retained message was accepted twice after an outage](receipt-lapses-in-an-outage.md)
 - [A short retention made the files of message IDs grow without bound](receipt-segments.md)
 - [Recipient queries accumulated in the outbox during an outage](recipient-queries-fill-outbox.md)
+- [A cluster never stored a message's recipient](recipient-was-never-stored.md)
+- [A refusal outlived the transaction that caused it](refusal-outlives-transaction.md)
 - [A refused cancellation drops the request of an unawaited branch](refused-cancellation-drops-unawaited-request.md)
 - [Refused starts kept the Go client from sending others](refused-writes-block-the-queue.md)
 - [Disks of the previous release did not reveal initialized peers](reinitialized-disks-after-upgrade.md)
 - [Initialized disks gave a healthy group without its commits](reinitialized-disks.md)
+- [A group that was initialized again served after the cluster had grown](reinitialized-group-after-growth.md)
 - [Seventeen rejected messages aborted their receiver](rejected-payloads-fill-record.md)
 - [A relayed leader did not learn another group's new leader](relayed-leader-misses-leader-change.md)
 - [A released request outlasted a wait that was not overdue](released-request-outlasts-a-wait.md)
 - [A parent aborted because its child's group had removed its deployment](removed-parent-deployment.md)
 - [State from format version 2 lacked later fixes](repairing-converted-state.md)
 - [Upgrading data with lost map values](repairing-lost-map-values.md)
+- [A step could give two holds one ID](repeated-operation-id.md)
 - [Repeated reads congest a slow link](repeated-reads-congest-link.md)
+- [A repeated resolution answered the next attempt](repeated-resolution.md)
 - [A repeated rollback reactivated the faulty release](repeated-rollback.md)
 - [A start that is repeated after a restore sends its request again](repeated-start-after-restore.md)
 - [A late repeated start paid twice after the restore of an older backup](repeated-start-after-version-3-restore.md)
 - [Fault tests that were changed after they failed](replaced-fault-tests.md)
+- [A replacement key had been processed](replacement-key-was-processed.md)
 - [The replay check missed the last acknowledged entries](replay-check-missed-last-entries.md)
 - [A burst of resumptions stopped a group's commits](replay-livelock.md)
+- [A healthy replica was skipped because its round trip was old or unknown](replica-skipped-for-old-round-trip.md)
 - [Load alone made the leader skip replicas](replicas-skipped-under-load.md)
 - [Programs got truncated replies, other requests' replies, and false timeouts](reply-attribution.md)
 - [reprisetest crashed on a goroutine that is locked to its thread](reprisetest-locked-thread.md)
@@ -407,20 +455,29 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A reservation waited for an unrelated group](reservation-waits-for-outage.md)
 - [Periodic resets of a connection failed reads](resets-fail-reads.md)
 - [Memory of decoding and of responses](response-memory.md)
+- [A restore advanced the timers of a lost group](restore-advanced-a-lost-group.md)
 - [The restore procedure aborted or stranded contracts](restore-procedure.md)
+- [`restore node` refused the registry of an empty node](restore-refuses-registry.md)
 - [A restore applied the repeated chunks of an upgrade](restore-repeated-version-3-chunks.md)
 - [A restore chose to send although nobody had decided](restore-requires-decisions.md)
+- [A restore undid an abort that a client had seen](restore-undid-an-abort.md)
 - [A restored waiter got a lock after its timeout](restored-lock-waiter-timeout.md)
 - [Restored results stayed on the disk after they had expired](restored-results-stay-on-disk.md)
+- [Restores failed after a resize or a change of the archive](restores-after-changes.md)
+- [Healthy replicas diverged, and a group without a common hash hung](result-depended-on-eviction.md)
 - [Retained messages made a healthy group refuse work](retained-messages-cause-refusals.md)
 - [Retired credentials kept working](retired-credentials.md)
+- [A retired machine reported a healthy cluster as unavailable](retired-machine-answers-status.md)
 - [A retried cancellation overtook an acknowledged message](retried-cancellation-overtakes-fetch.md)
 - [Requests that waited for Retry-After delayed other retries](retry-after-delays-other-retries.md)
 - [`Retry-After` was ignored in oversized headers](retry-after-in-oversized-headers.md)
 - [A dry run made the first rollback fail](rollback-after-dry-run.md)
+- [One request, or one restart, exhausted the memory of all five nodes](rows-exceeded-memory.md)
 - [A migration skipped transactions whose deadline was extended](scan-and-extended-deadlines.md)
 - [A scanning waiter missed its message](scanning-waiter-misses-wake-up.md)
+- [A seal neither lasted nor caught its source](seal-lost-to-its-source.md)
 - [A second restore dropped message IDs and skipped outcomes](second-restore.md)
+- [A reply above the size limit skipped the filter for secrets](secret-in-oversized-reply.md)
 - [A Select with two filters on one key skipped publications](select-with-two-filters.md)
 - [A defect that all replicas share could destroy a group](shared-defect-destroys-group.md)
 - [Shared holders outside a cycle hid its deadlock](shared-holders-hide-deadlock.md)
@@ -440,32 +497,36 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [256 slow steps stopped every transaction of their program](slow-steps-block-their-program.md)
 - [Installing a snapshot discarded acknowledged history](snapshot-discards-acknowledged-history.md)
 - [A snapshot encodes all marks on the state stage](snapshot-of-undecided-marks.md)
+- [A source paid into another store, and its restore was exact](source-in-another-store.md)
+- [The SQL copy stopped at ordinary events](sql-copy-ordinary-events.md)
+- [A stage's commit deleted a message that a later stage needed](stage-drops-retained-message.md)
+- [Each stage received the same message again](stage-repeats-message.md)
 - [A cached execution outlived two migrations](stale-execution-after-migration.md)
+- [A deposed leader served the later pages of a list](stale-later-page.md)
 - [Idle requests made a node refuse all writes and reads](stalled-requests.md)
 - [A renewal made a healthy cluster look unavailable](status-after-renewal.md)
+- [The status did not name a replica that a commit had just skipped](status-misses-skipped-replica.md)
 - [A cluster that was already down paid again before it could be paused](stopped-cluster-cannot-be-paused.md)
 - [A stopped follower delayed a commit beyond the documented bound](stopped-follower-gets-allowance.md)
 - [A full pool of responses ended streams](stream-during-full-pool.md)
 - [A stream outlived the retirement of its certificate](stream-of-retired-certificate.md)
 - [Retransmissions saturated the link between two groups](stream-retransmissions.md)
+- [One Submit exceeded max_open_transactions](submit-exceeds-open-limit.md)
 - [One publisher with a subscriber blocked all senders](subscribed-publisher-fills-buffer.md)
 - [A large backlog left a group without a serving leader](takeover-in-one-event.md)
 - [A cancellation in `reprisetest` does not wait for a fetch](test-kit-cancellation-overtakes-fetch.md)
 - [`reprisetest` validates messages with the types of old versions](test-kit-old-message-types.md)
 - [Tests that fail on overloaded cores](tests-on-overloaded-cores.md)
+- [Topic positions exhausted the limits of later stages](topic-positions-exceed-limit.md)
 - [A power loss while the log opened destroyed its last append](torn-page-during-open.md)
 - [A torn 4 KiB sector destroyed synced log records](torn-physical-sector.md)
 - [The error of a transfer depended on the order of a loop](transfer-error-order.md)
 - [A tunnel that was addressed as `localhost` was not recognized](tunnel-addressed-as-localhost.md)
 - [Failover between tunnels](tunnel-failover.md)
 - [Inspection through a tunnel retries without a limit](tunnel-inspection-retries.md)
-- [An unannounced machine ran a replica if its peers were slow](unannounced-machine-with-slow-peers.md)
 - [An unannounced machine retired the certificate of a running node](unannounced-machine-retires-certificate.md)
+- [An unannounced machine ran a replica if its peers were slow](unannounced-machine-with-slow-peers.md)
 - [Unannounced machines confirmed each other](unannounced-machines-confirm-each-other.md)
-- [A retired machine reported a healthy cluster as unavailable](retired-machine-answers-status.md)
-- [`restore node` refused the registry of an empty node](restore-refuses-registry.md)
-- [A migration to an archived deployment moved only some groups](migration-to-archived-deployment.md)
-- [A group without a majority state names no remedy if one replica has halted](missing-alarm-after-halted-replica.md)
 - [An unawaited branch let a cancellation overtake a message](unawaited-branch-lets-cancellation-overtake-message.md)
 - [A restored cluster sent requests whose keys had changed](uncertain-idempotency-keys.md)
 - [A flipped bit in a cache flag or in the map of accounts hid a value](unchecked-cache-flags.md)
@@ -487,6 +548,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Vet accepted five loops whose constants compete](vet-accepts-competing-constants.md)
 - [Vet missed dependences on duplicate map values](vet-duplicate-map-values.md)
 - [False positives of the map order rules](vet-false-positives-in-map-order.md)
+- [vet missed four ways to write a global](vet-misses-indirect-writes.md)
 - [Vet accepted plain loops that depend on map order](vet-plain-map-loops.md)
 - [Vet refused five deterministic loops](vet-refuses-constant-selection.md)
 - [A waiting cancellation blocked the resumption of timers](waiting-cancellation-blocks-restore-resume.md)
@@ -494,3 +556,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A restore ran out the timeouts of waits that it had delayed](waits-during-a-restore.md)
 - [A watch printed no cursor while a group was unavailable](watch-with-unavailable-group.md)
 - [Fault tests that had become weaker](weakened-fault-tests.md)
+- [Stored cursors of 0 skipped a retired group](zero-cursors-skipped-retired-group.md)
