@@ -32,7 +32,8 @@ One group keeps the minute, because the others record its end, and its survivors
 `TestKnownIssueRollbackInTheDisasterLooksExact` shows it.
 
 **Cost.** One more request per segment, before its receipt; its latency was not measured. One small synced file per node and second. An exact restore needs the stop time to within 10 s.
-If one group was lost over a minute before the others stopped, `restore orphans` refuses, and the services' lists are needed: that group may have left the archive without a mark.
+If one group was lost over a minute before the others stopped, the restore is lossy. After four minutes `restore orphans` refuses too, and the services' lists are needed.
+A group that is cut off from the store and from the others may leave the archive after five minutes and pay, and that gives the same objects as its loss. Forbidding it would stop an isolated site's payments for good.
 
 **Tests.** `TestSourceStopsForAnotherStoreAndForASeal`, `TestAddedGroupWithoutTheArchiveMakesARestoreLossy`, `TestUnmountedArchiveIsNotTakenForAbandoned`,
 `TestReplicaThatFindsARollbackLeavesEvidence`, `TestExactRestoreNeedsARecentEndOfEachLog`.

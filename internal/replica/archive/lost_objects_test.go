@@ -35,18 +35,21 @@ func storeIdleGroups(t *testing.T, endTimes ...time.Duration) Timeline {
 func TestExactRestoreNeedsARecentEndOfEachLog(t *testing.T) {
 	const stopTime = time.Hour
 	for _, test := range []struct {
-		gaps          [2]time.Duration
-		expectedCause string
+		gaps               [2]time.Duration
+		expectedCause      string
+		expectsAllRequests bool
 	}{
-		{[2]time.Duration{MaxLag, maxGroupSilence}, ""},
-		{[2]time.Duration{0, maxGroupSilence + time.Second}, "cluster-cluster/group-1/log ends at"},
-		{[2]time.Duration{MaxLag + time.Second, MaxLag + time.Second}, "the archive ends at"},
+		{[2]time.Duration{MaxLag, maxGroupSilence}, "", true},
+		{[2]time.Duration{0, maxGroupSilence + time.Second}, "cluster-cluster/group-1/log ends at", true},
+		{[2]time.Duration{0, detachTimeout - maxGroupSilence + time.Second}, "cluster-cluster/group-1/log ends at", false},
+		{[2]time.Duration{MaxLag + time.Second, MaxLag + time.Second}, "the archive ends at", false},
 	} {
 		timeline := storeIdleGroups(t, stopTime-test.gaps[0], stopTime-test.gaps[1])
 		selection, err := SelectCut(timeline.Store, Target{ClusterID: "cluster.restored-plan", SourceID: "cluster", StopTime: stopTime.Microseconds()})
 		testkit.RequireNoError(t, err)
-		if cause := selection.LossCause; !strings.Contains(cause, test.expectedCause) || selection.HasAllRequests != (test.expectedCause == "") {
-			t.Errorf("the gaps %v have the LossCause %q, expected %q", test.gaps, cause, test.expectedCause)
+		if cause := selection.LossCause; !strings.Contains(cause, test.expectedCause) || (cause == "") != (test.expectedCause == "") ||
+			selection.HasAllRequests != test.expectsAllRequests {
+			t.Errorf("the gaps %v select %+v, expected %+v", test.gaps, selection, test)
 		}
 	}
 }

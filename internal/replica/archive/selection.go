@@ -129,7 +129,8 @@ func SelectCut(store platform.ObjectStore, target Target) (*Selection, error) {
 // findLossCause sets LossCause, HasAllRequests and LastUploadTime.
 func (s *Selection) findLossCause(scans []*timelineScan, target Target) error {
 	earliestTime, _ := s.GetTimes()
-	var hasOrphans bool
+	var lateEndCause string
+	hasOrphans, hasAllRequests := false, true
 	for _, scan := range scans {
 		latestCut := scan.latestCut
 		for number, group := range scan.groups {
@@ -168,14 +169,14 @@ func (s *Selection) findLossCause(scans []*timelineScan, target Target) error {
 			}
 		}
 		if scan.ClusterID == s.SourceID {
-			s.LossCause = cmp.Or(s.LossCause, scan.findLateEnd(target.StopTime))
+			lateEndCause, hasAllRequests = scan.findLateEnd(target.StopTime)
 		}
 	}
 	if s.FormatVersion < formatversion.Latest { // No bridge lists orphans either.
 		s.LossCause = fmt.Sprintf("the cut has format version %d, whose archive cannot prove that it is complete", s.FormatVersion)
 	}
-	s.HasAllRequests = s.LossCause == ""
-	if hasOrphans && s.HasAllRequests {
+	s.HasAllRequests, s.LossCause = s.LossCause == "" && hasAllRequests, cmp.Or(s.LossCause, lateEndCause)
+	if hasOrphans && s.LossCause == "" {
 		s.LossCause = "the source has released requests with effects after the cut"
 	}
 	return nil

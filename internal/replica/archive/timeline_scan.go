@@ -36,7 +36,9 @@ func (s *timelineScan) findDamage(cut Cut) error {
 }
 
 // findLateEnd returns a LossCause unless each log proves that its group has written to this store until about stopTime.
-func (s *timelineScan) findLateEnd(stopTime int64) (cause string) {
+// hasAllRequests remains set if a group has stopped so recently that it cannot have left the archive without a mark.
+func (s *timelineScan) findLateEnd(stopTime int64) (cause string, hasAllRequests bool) {
+	hasAllRequests = true
 	var endTime int64
 	var newest *Point
 	for _, group := range s.groups {
@@ -54,15 +56,16 @@ func (s *timelineScan) findLateEnd(stopTime int64) (cause string) {
 		// A group that is being removed may have had transactions after the cut.
 		isActive, directory := HasGroup(newest, number) || s.latestCut.getPoint(number) != nil, s.GetGroup(number).getName(logDirectory)
 		if isActive && last == nil {
-			cause = fmt.Sprintf("the archive's directory %s is empty, so that group may have run without the archive", directory)
+			return fmt.Sprintf("the archive's directory %s is empty, so that group may have run without the archive", directory), false
 		} else if isActive && stopTime-last.Time > maxGroupSilence.Microseconds() {
 			cause = fmt.Sprintf("the archive's directory %s ends at %s, more than %v before the source stopped", directory, FormatTime(last.Time), maxGroupSilence)
+			hasAllRequests = hasAllRequests && stopTime-last.Time <= (detachTimeout-maxGroupSilence).Microseconds()
 		}
 	}
 	if stopTime-endTime > MaxLag.Microseconds() {
-		cause = fmt.Sprintf("the archive ends at %s, more than %v before the source stopped", FormatTime(endTime), MaxLag)
+		return fmt.Sprintf("the archive ends at %s, more than %v before the source stopped", FormatTime(endTime), MaxLag), false
 	}
-	return cause
+	return cause, hasAllRequests
 }
 
 // findLatestCut sets the damage of a group whose log ends before an entry that another group has recorded. That reveals segments

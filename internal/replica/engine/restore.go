@@ -54,10 +54,11 @@ type RestoreOptions struct {
 func (s *State) MarkRestored(options RestoreOptions) {
 	// The timers stop at this group's own time. Another group's may be far ahead, if this one was lost first.
 	timerTime, cutTime := s.shared.GetTimerTime(), cmp.Or(options.EarliestTime, s.shared.Root.Time)
+	timerLead := s.shared.GetTimerLead(cutTime)
 	s.shared.Root.Time = max(s.shared.Root.Time, options.BackupTime)
 	s.shared.Root.Clock = max(s.shared.Root.Clock, s.shared.Root.Time)
 	s.shared.Root.Restoration = &enginepb.Restoration{
-		BackupId: options.BackupID, OriginClusterId: options.OriginClusterID, BackupTime: timerTime, CutTime: cutTime,
+		BackupId: options.BackupID, OriginClusterId: options.OriginClusterID, BackupTime: timerTime, TimerLead: timerLead, CutTime: cutTime,
 		HistorySequence: options.HistorySequence, Predecessors: s.restoration.ListRestorations(),
 		HeldEndpoints: s.shared.Root.Restoration.GetHeldEndpoints(), IsExact: options.IsExact,
 		SourceStopTime: s.shared.Root.Restoration.GetSourceStopTime(),

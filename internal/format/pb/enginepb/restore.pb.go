@@ -28,6 +28,8 @@ type Restoration struct {
 	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	// The time at which the timer clock was stopped, which is that of this group's own part of the cut.
 	BackupTime int64 `protobuf:"varint,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
+	// How far backup_time is ahead of that of the earliest group.
+	TimerLead int64 `protobuf:"varint,26,opt,name=timer_lead,json=timerLead,proto3" json:"timer_lead,omitempty"`
 	// The lowest log time of any group in the cut. The source may have sent unknown requests from then on.
 	CutTime int64 `protobuf:"varint,25,opt,name=cut_time,json=cutTime,proto3" json:"cut_time,omitempty"`
 	// The log time at which the timer clock starts, or zero before the resumption.
@@ -88,6 +90,13 @@ func (x *Restoration) GetBackupId() string {
 func (x *Restoration) GetBackupTime() int64 {
 	if x != nil {
 		return x.BackupTime
+	}
+	return 0
+}
+
+func (x *Restoration) GetTimerLead() int64 {
+	if x != nil {
+		return x.TimerLead
 	}
 	return 0
 }
@@ -344,11 +353,13 @@ var File_reprise_engine_v1_restore_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/engine/v1/restore.proto\x12\x11reprise.engine.v1\"\xb7\x03\n" +
+	"\x1freprise/engine/v1/restore.proto\x12\x11reprise.engine.v1\"\xd6\x03\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
-	"backupTime\x12\x19\n" +
+	"backupTime\x12\x1d\n" +
+	"\n" +
+	"timer_lead\x18\x1a \x01(\x03R\ttimerLead\x12\x19\n" +
 	"\bcut_time\x18\x19 \x01(\x03R\acutTime\x12'\n" +
 	"\x0fresumption_time\x18\n" +
 	" \x01(\x03R\x0eresumptionTime\x12)\n" +

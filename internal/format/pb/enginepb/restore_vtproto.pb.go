@@ -50,6 +50,13 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimerLead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimerLead))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.CutTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutTime))
 		i--
@@ -356,6 +363,9 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.CutTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CutTime))
+	}
+	if m.TimerLead != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimerLead))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -702,6 +712,25 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CutTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerLead", wireType)
+			}
+			m.TimerLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimerLead |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1411,6 +1440,25 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CutTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerLead", wireType)
+			}
+			m.TimerLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimerLead |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

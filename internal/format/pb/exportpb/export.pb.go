@@ -942,6 +942,7 @@ type Restoration struct {
 	SourceStopTime  int64           `protobuf:"varint,102,opt,name=source_stop_time,json=sourceStopTime,proto3" json:"source_stop_time,omitempty"`
 	// Zero stands for backup_time.
 	CutTime       int64 `protobuf:"varint,103,opt,name=cut_time,json=cutTime,proto3" json:"cut_time,omitempty"`
+	TimerLead     int64 `protobuf:"varint,104,opt,name=timer_lead,json=timerLead,proto3" json:"timer_lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1063,6 +1064,13 @@ func (x *Restoration) GetSourceStopTime() int64 {
 func (x *Restoration) GetCutTime() int64 {
 	if x != nil {
 		return x.CutTime
+	}
+	return 0
+}
+
+func (x *Restoration) GetTimerLead() int64 {
+	if x != nil {
+		return x.TimerLead
 	}
 	return 0
 }
@@ -3377,7 +3385,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0epublic_headers\x18d \x03(\tR\rpublicHeaders\x12/\n" +
 	"\x13secret_fingerprints\x18e \x03(\aR\x12secretFingerprints\x125\n" +
 	"\x17max_requests_per_second\x18f \x01(\x01R\x14maxRequestsPerSecond\x12\x14\n" +
-	"\x05http2\x18g \x01(\bR\x05http2\"\xab\x04\n" +
+	"\x05http2\x18g \x01(\bR\x05http2\"\xca\x04\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -3392,7 +3400,9 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0eheld_endpoints\x18e \x03(\v2\x1f.reprise.export.v1.HeldEndpointR\rheldEndpoints\x12\x19\n" +
 	"\bis_exact\x18( \x01(\bR\aisExact\x12(\n" +
 	"\x10source_stop_time\x18f \x01(\x03R\x0esourceStopTime\x12\x19\n" +
-	"\bcut_time\x18g \x01(\x03R\acutTimeB\x14\n" +
+	"\bcut_time\x18g \x01(\x03R\acutTime\x12\x1d\n" +
+	"\n" +
+	"timer_lead\x18h \x01(\x03R\ttimerLeadB\x14\n" +
 	"\x12_origin_cluster_id\"S\n" +
 	"\x05Value\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x16\n" +

@@ -937,6 +937,13 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimerLead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimerLead))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CutTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutTime))
 		i--
@@ -3608,6 +3615,9 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.CutTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CutTime))
+	}
+	if m.TimerLead != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimerLead))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7143,6 +7153,25 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CutTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerLead", wireType)
+			}
+			m.TimerLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimerLead |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15283,6 +15312,25 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CutTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerLead", wireType)
+			}
+			m.TimerLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimerLead |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -92,7 +92,7 @@ func (s *State) deferTimeout(p *holds.Participation, h *holds.Hold) bool {
 		h.BlockingTimestamp, p.Record.Modified = h.BlockingTimestamp&^waiterIsExpiring, true
 		return true
 	}
-	delay := s.GetTimerTime() - h.TimeoutTime
+	delay := -s.GetTimerDistance(h.TimeoutTime)
 	if s.withdrawableGrants.GetCount() == 0 || delay >= maxTimeoutDeferral.Microseconds() {
 		return false
 	}

@@ -12,9 +12,14 @@ import (
 // except after a restore: it then shows the group's time in the backup until the resumption, and runs at catchUpRate until it has
 // reached the log time. So restored timers keep their order and at least half of their remaining time, no timer is
 // early, and those that are set after the resumption are exact.
+//
+// The groups of a cut can have different times. The common clock starts at the earliest, and a group that is ahead of it runs
+// leadDivisor times slower until it has been reached. So the timers of different groups keep their order too. That group's clock
+// still advances, so it can express its new timers, to a millisecond.
 
 const (
 	catchUpRate = 2
+	leadDivisor = catchUpRate * 1000
 	// ResumptionDelay lets the decision of group 0 reach the other groups before the clock starts, so that it starts in all at once.
 	ResumptionDelay = time.Second
 )
@@ -27,6 +32,11 @@ func (s *Shared) GetTimerLag() int64 { return s.Root.Time - s.GetTimerTime() }
 
 // ConvertLogTime returns what the timer clock shows at logTime.
 func (s *Shared) ConvertLogTime(logTime int64) int64 {
+	return min(logTime, s.convertCommonTime(s.getCommonTime(logTime), 0))
+}
+
+// getCommonTime returns what the common clock shows at logTime.
+func (s *Shared) getCommonTime(logTime int64) int64 {
 	restoration := s.Root.Restoration
 	if restoration == nil {
 		return logTime
@@ -35,18 +45,55 @@ func (s *Shared) ConvertLogTime(logTime int64) int64 {
 	if restoration.ResumptionTime != 0 {
 		runningTime = max(0, logTime-restoration.ResumptionTime)
 	}
-	return min(logTime, restoration.BackupTime+catchUpRate*runningTime)
+	return min(logTime, restoration.BackupTime-restoration.TimerLead+catchUpRate*runningTime)
+}
+
+// GetTimerLead returns how far the timer clock is ahead of what the common clock has shown at earlierLogTime.
+func (s *Shared) GetTimerLead(earlierLogTime int64) int64 {
+	return max(0, s.GetTimerTime()-s.getCommonTime(earlierLogTime))
+}
+
+// convertCommonTime returns a time of the timer clock. rounding is zero, or leadDivisor-1 for a due time.
+func (s *Shared) convertCommonTime(commonTime, rounding int64) int64 {
+	restoration := s.Root.Restoration
+	if restoration.GetTimerLead() == 0 {
+		return commonTime
+	}
+	return max(commonTime, restoration.BackupTime+(commonTime-restoration.BackupTime+restoration.TimerLead+rounding)/leadDivisor)
+}
+
+// convertTimerTime returns the first time of the common clock at which the timer clock has reached timerTime.
+func (s *Shared) convertTimerTime(timerTime int64) int64 {
+	lead, offset := s.Root.Restoration.GetTimerLead(), timerTime-s.Root.Restoration.GetBackupTime()
+	if lead == 0 || offset >= lead {
+		return timerTime
+	}
+	return min(timerTime, timerTime-lead+(leadDivisor-1)*max(0, offset))
+}
+
+// GetTimerDistance returns the time from now to timerTime on the common clock, whose rate does not depend on the group.
+func (s *Shared) GetTimerDistance(timerTime int64) int64 {
+	return s.convertTimerTime(timerTime) - s.getCommonTime(s.Root.Time)
+}
+
+// AddTimerDistance reverses GetTimerDistance.
+func (s *Shared) AddTimerDistance(distance int64) int64 {
+	return s.convertCommonTime(s.getCommonTime(s.Root.Time)+distance, leadDivisor-1)
 }
 
 // GetDueTime returns the time of the timer clock at which a timer for duration is due.
 func (s *Shared) GetDueTime(duration int64) int64 {
-	return min(s.Root.Time+duration, s.GetTimerTime()+catchUpRate*duration)
+	return s.convertCommonTime(min(s.Root.Time+duration, s.getCommonTime(s.Root.Time)+catchUpRate*duration), leadDivisor-1)
 }
 
 // GetRemainingDuration returns the least duration for which GetDueTime is not before DueTime. It is not positive if
 // DueTime has passed.
 func (s *Shared) GetRemainingDuration(dueTime int64) int64 {
-	return max(dueTime-s.Root.Time, getCatchUpDuration(dueTime-s.GetTimerTime()))
+	distance := dueTime - s.GetTimerTime()
+	if distance > 0 {
+		distance = max(1, s.GetTimerDistance(dueTime-1)+1)
+	}
+	return max(dueTime-s.Root.Time, getCatchUpDuration(distance))
 }
 
 // GetLogTime returns the first log time at which the timer clock has reached timerTime. It returns math.MaxInt64 if that
@@ -59,7 +106,7 @@ func (s *Shared) GetLogTime(timerTime int64) int64 {
 	case restoration.ResumptionTime == 0:
 		return math.MaxInt64
 	}
-	return max(timerTime, restoration.ResumptionTime+getCatchUpDuration(timerTime-restoration.BackupTime))
+	return max(timerTime, restoration.ResumptionTime+getCatchUpDuration(s.convertTimerTime(timerTime)-restoration.BackupTime+restoration.TimerLead))
 }
 
 // getCatchUpDuration returns the log time in which a lagging timer clock advances by timerDuration.
@@ -100,7 +147,10 @@ func (s *Shared) NewDueTime(duration int64) DueTime {
 
 // GetDelay returns the duration until due, if the log time does not jump. It is not positive if due has passed.
 func (s *Shared) GetDelay(due DueTime) int64 {
-	delay := min(due.Time-s.GetTimerTime(), s.GetRemainingDuration(due.Time))
+	delay := due.Time - s.GetTimerTime()
+	if delay > 0 {
+		delay = s.GetRemainingDuration(due.Time)
+	}
 	if due.MonotonicTime != 0 {
 		return min(delay, due.MonotonicTime-s.Root.MonotonicTime)
 	}
@@ -134,7 +184,7 @@ func (s *Shared) ConvertCutoff(cutoff int64) int64 {
 	case restoration.ResumptionTime == 0:
 		return UnconvertedCutoff | cutoff
 	}
-	return max(restoration.BackupTime+1, s.ConvertLogTime(cutoff))
+	return max(restoration.BackupTime+1, s.convertCommonTime(s.getCommonTime(cutoff), leadDivisor-1))
 }
 
 // RemoveCutoffMark returns the log time of a cutoff that awaits the resumption of a restore, and any other timeoutTime unchanged.

@@ -57,7 +57,7 @@ func (s *State) holdsRequests(t *Transaction, endpoint string) bool {
 }
 
 func (s *State) holdRequest(t *Transaction, pending *enginepb.PendingOperation) {
-	hold := &enginepb.RequestHold{IsFromRestore: true, Detail: restoreHoldDetail, DeadlineDelay: t.GetDeadline() - s.GetTimerTime()}
+	hold := &enginepb.RequestHold{IsFromRestore: true, Detail: restoreHoldDetail, DeadlineDelay: s.GetTimerDistance(t.GetDeadline())}
 	if earlier := t.findRestoreHold(); earlier != nil {
 		hold.DeadlineDelay = earlier.DeadlineDelay
 	}
@@ -182,13 +182,13 @@ func (s *State) suspendDeadline(t *Transaction) bool {
 	}
 	// Scans need a record of each move, so the interval grows with their number.
 	minDelay := int64(1+len(t.DeadlineExtensions)) * time.Second.Microseconds()
-	s.moveDeadline(t, s.GetTimerTime()+max(hold.DeadlineDelay, minDelay))
+	s.moveDeadline(t, s.AddTimerDistance(max(hold.DeadlineDelay, minDelay)))
 	return true
 }
 
 // continueDeadline gives t the time that it had left when the hold of pending began.
 func (s *State) continueDeadline(t *Transaction, pending *enginepb.PendingOperation) {
-	if deadline := s.GetTimerTime() + pending.Fetch.Hold.DeadlineDelay; t.HasDeadline() && deadline > t.GetDeadline() {
+	if deadline := s.AddTimerDistance(pending.Fetch.Hold.DeadlineDelay); t.HasDeadline() && deadline > t.GetDeadline() {
 		s.moveDeadline(t, deadline)
 	}
 }

@@ -18,7 +18,7 @@ func (s *State) ExportRestorations() (rows []*exportpb.Restoration) {
 	}
 	for _, r := range append(slices.Clip(latest.Predecessors), latest) {
 		row := &exportpb.Restoration{
-			BackupId: r.BackupId, BackupTime: r.BackupTime, CutTime: r.CutTime, HistorySequence: r.HistorySequence,
+			BackupId: r.BackupId, BackupTime: r.BackupTime, TimerLead: r.TimerLead, CutTime: r.CutTime, HistorySequence: r.HistorySequence,
 			ResumptionTime: r.ResumptionTime, OriginClusterId: new(r.OriginClusterId), IsExact: r.IsExact, SourceStopTime: r.SourceStopTime,
 		}
 		for _, held := range r.HeldEndpoints {
@@ -50,7 +50,7 @@ func (s *State) ImportRestorations(rows []*exportpb.Restoration) {
 	for _, row := range rows {
 		s.Root.Restoration = &enginepb.Restoration{
 			BackupId: row.BackupId, BackupTime: row.BackupTime, HistorySequence: row.HistorySequence, Predecessors: s.ListRestorations(),
-			IsExact: row.IsExact, SourceStopTime: row.SourceStopTime, CutTime: cmp.Or(row.CutTime, row.BackupTime),
+			IsExact: row.IsExact, SourceStopTime: row.SourceStopTime, CutTime: cmp.Or(row.CutTime, row.BackupTime), TimerLead: row.TimerLead,
 		}
 		if restoration := s.Root.Restoration; row.OriginClusterId != nil {
 			restoration.ResumptionTime, restoration.OriginClusterId = row.ResumptionTime, *row.OriginClusterId

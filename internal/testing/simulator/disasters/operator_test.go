@@ -139,7 +139,7 @@ func (o *operator) decideRequests() (orphans []reconcile.ProcessedRequest, hasPr
 			listed.AssignTo, listed.Dismiss, hasProgress = held.Key, false, true
 		} else if hasExpired := held.ExpiryTimeMicros != 0 && held.ExpiryTimeMicros <= o.source.time; held.IsInDoubt || held.HasHeldId ||
 			hasExpired && o.source.outcomes[held.TransactionId] == open {
-			o.resolveRequest(&reprisev1.Resolution{TransactionId: held.TransactionId, Key: held.Key, Action: "send"})
+			o.resolveRequest(&reprisev1.Resolution{TransactionId: held.TransactionId, Key: held.Key, Attempt: held.Attempt, Action: "send"})
 			hasProgress = true
 		}
 	}
