@@ -21,6 +21,9 @@ every way of reporting waits, and no commit does. Its holds are released at once
 writes if B's client has another job with the same input. The original must pay in B, and must not in A. Only withholding the outcome during the outage separates them, and that makes every deadline late without a bound.
 So the window is a lag above 0.4 s. Above 10 s the restore is lossy, and clients cancel what they have replaced. `TestKnownIssueAbortDuringAnArchiveOutageIsUndone` shows it.
 
+An independent test found none of 4,678 reported aborts undone under load. It also found that a follow-up can commit 23 ms after the abort, before the cut has it.
+A client that infers the abort from that commit still needs `WaitForArchive`. That is open; delaying the follow-up's first step was not attempted.
+
 **Cost.** An abort is reported one or two epochs of 25 ms and an upload later: `Cancel` took 37-58 ms in 14 runs on a busy machine, with one group and a local directory. A group with frequent aborts uploads 40 segments per second.
 
 ## Aborts after the cut of a lossy restore
