@@ -65,6 +65,8 @@ func (r *Runtime) GetManifest() *programpb.Manifest {
 		Maps:            r.registry.listNames(keyspace.Map),
 		Endpoints:       r.registry.listNames(EndpointKind),
 		MapSchemas:      r.registry.listMapSchemas(),
+
+		ChecksUsedMembers: true,
 	}
 	for _, name := range manifest.Programs {
 		manifest.Deadlines = append(manifest.Deadlines, r.workspace.programs[name].deadline)

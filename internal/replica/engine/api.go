@@ -144,8 +144,8 @@ func IsUnresolved(pending *enginepb.PendingOperation) bool { return home.IsUnres
 func IsFetch(operation *enginepb.PendingOperation) bool { return home.IsFetch(operation) }
 
 // SetBodyRules is [home.SetBodyRules].
-func SetBodyRules(choice *programpb.Choice, protocolVersion uint32) {
-	home.SetBodyRules(choice, protocolVersion)
+func SetBodyRules(choice *programpb.Choice, protocolVersion uint32, checksUsedMembers bool) {
+	home.SetBodyRules(choice, protocolVersion, checksUsedMembers)
 }
 
 // GetKeyID is [home.GetKeyID].

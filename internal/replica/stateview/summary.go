@@ -53,6 +53,7 @@ type Deployment struct {
 	Digest                  []byte
 	Number, ProtocolVersion uint32
 	IsPaused                bool
+	ChecksUsedMembers       bool
 }
 
 type route struct {
@@ -117,6 +118,7 @@ func (s *Summary) copyDeployments(state *engine.State) {
 		s.deployments = append(s.deployments, Deployment{
 			Digest: bytes.Clone(deployment.Digest), Number: deployment.Number,
 			ProtocolVersion: deployment.Manifest.ProtocolVersion, IsPaused: state.IsPaused(deployment.Number),
+			ChecksUsedMembers: deployment.Manifest.ChecksUsedMembers,
 		})
 		addRoutes(programpb.TaskKind_TASK_KIND_STEP, deployment.Manifest.Programs)
 		addRoutes(programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE, deployment.Manifest.Channels)

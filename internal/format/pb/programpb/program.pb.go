@@ -2105,9 +2105,11 @@ type Manifest struct {
 	MapSchemas []*MapSchema `protobuf:"bytes,20,rep,name=map_schemas,json=mapSchemas,proto3" json:"map_schemas,omitempty"`
 	// For each of programs, the time until the deadline of a start that names none, or zero for no deadline. Earlier SDKs
 	// omit the list, and get limits.DefaultDeadline.
-	Deadlines     []int64 `protobuf:"varint,21,rep,packed,name=deadlines,proto3" json:"deadlines,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deadlines []int64 `protobuf:"varint,21,rep,packed,name=deadlines,proto3" json:"deadlines,omitempty"`
+	// The SDK knows Choice.checks_used_members.
+	ChecksUsedMembers bool `protobuf:"varint,22,opt,name=checks_used_members,json=checksUsedMembers,proto3" json:"checks_used_members,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -2201,6 +2203,13 @@ func (x *Manifest) GetDeadlines() []int64 {
 		return x.Deadlines
 	}
 	return nil
+}
+
+func (x *Manifest) GetChecksUsedMembers() bool {
+	if x != nil {
+		return x.ChecksUsedMembers
+	}
+	return false
 }
 
 // MapSchema is the result of payload.ListFieldPaths for a value type of the map name.
@@ -2547,7 +2556,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\ffailure_code\x18\x03 \x01(\tR\vfailureCode\x12'\n" +
 	"\x0ffailure_message\x18\x04 \x01(\tR\x0efailureMessage\x12\x1f\n" +
 	"\vworker_time\x18\x05 \x01(\rR\n" +
-	"workerTime\"\xb1\x02\n" +
+	"workerTime\"\xe1\x02\n" +
 	"\bManifest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1a\n" +
 	"\bprograms\x18\x02 \x03(\tR\bprograms\x12\x1a\n" +
@@ -2558,7 +2567,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\tendpoints\x18\a \x03(\tR\tendpoints\x12>\n" +
 	"\vmap_schemas\x18\x14 \x03(\v2\x1d.reprise.program.v1.MapSchemaR\n" +
 	"mapSchemas\x12\x1c\n" +
-	"\tdeadlines\x18\x15 \x03(\x03R\tdeadlines\"u\n" +
+	"\tdeadlines\x18\x15 \x03(\x03R\tdeadlines\x12.\n" +
+	"\x13checks_used_members\x18\x16 \x01(\bR\x11checksUsedMembers\"u\n" +
 	"\tMapSchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\x1d\n" +

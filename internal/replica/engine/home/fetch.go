@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
@@ -113,16 +114,22 @@ func (s *State) RecordFetchReply(reply *enginepb.FetchReply) {
 }
 
 func (s *State) recordFetchChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
-	SetBodyRules(choice, s.catalog.GetDeployment(t.Deployment).GetManifest().GetProtocolVersion())
+	s.setBodyRules(t, choice)
 	s.recordChoice(t, pending, choice)
 }
 
-// SetBodyRules notes in the new choice of a fetch how a deployment with protocolVersion decodes the body, so that a
-// later deployment replays it in the same way.
-func SetBodyRules(choice *programpb.Choice, protocolVersion uint32) {
+func (s *State) setBodyRules(t *Transaction, choice *programpb.Choice) {
+	manifest := s.catalog.GetDeployment(t.Deployment).GetManifest()
+	SetBodyRules(choice, manifest.GetProtocolVersion(), manifest.GetChecksUsedMembers())
+}
+
+// SetBodyRules notes in the new choice of a fetch how a deployment decodes the body, so that a later deployment replays
+// it in the same way. protocolVersion and checksUsedMembers are from its manifest.
+func SetBodyRules(choice *programpb.Choice, protocolVersion uint32, checksUsedMembers bool) {
 	choice.StrictBody = choice.Status == fetchSucceeded && protocolVersion > 1
 	choice.RefusesNullNumbers = choice.StrictBody && bytes.Contains(choice.Value, []byte("null"))
-	choice.ChecksUsedMembers = choice.RefusesNullNumbers || choice.StrictBody && choice.Number == httpstatus.Accepted
+	choice.ChecksUsedMembers = checksUsedMembers && choice.StrictBody &&
+		(choice.RefusesNullNumbers || choice.Number == httpstatus.Accepted || bytes.HasPrefix(choice.Value, []byte(payload.InexactReplyPrefix)))
 }
 
 func (s *State) applyFetchMismatch(decision *enginepb.Decision) {

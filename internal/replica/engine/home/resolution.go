@@ -157,7 +157,7 @@ func (s *State) NewReplyCheck(number uint64, operation uint32, httpStatus int, b
 	task.TransactionId, task.Name, task.Input = strings.Clone(t.Id), strings.Clone(t.Program), bytes.Clone(t.Input)
 	task.Kind, task.Endpoint = programpb.TaskKind_TASK_KIND_VALIDATE_REPLY, strings.Clone(t.FindPending(operation).Endpoint)
 	task.Reply = &programpb.Choice{Operation: operation, Number: int64(httpStatus), Value: body}
-	SetBodyRules(task.Reply, s.catalog.GetDeployment(t.Deployment).GetManifest().GetProtocolVersion())
+	s.setBodyRules(t, task.Reply)
 	return ReplyCheck{t.Deployment, task}
 }
 

@@ -122,7 +122,8 @@ func (f *Scheduler) predictReply(job *Job, choice *programpb.Choice) {
 	t := job.predicted
 	choice.Kind, choice.Digest = programpb.OperationKind_OPERATION_KIND_FETCH, job.Digest
 	choice.FetchId, choice.KeyHasDigest, choice.KeyReplacementCount = job.FetchID, job.KeyID != job.FetchID, job.KeyReplacementCount
-	engine.SetBodyRules(choice, f.State.GetDeployment(t.Deployment).ProtocolVersion)
+	deployment := f.State.GetDeployment(t.Deployment)
+	engine.SetBodyRules(choice, deployment.ProtocolVersion, deployment.ChecksUsedMembers)
 	buffer := f.records.New(len(t.Record) + choice.SizeVT() + binary.MaxVarintLen32 + 1)
 	t.Record = engine.AppendChoice(append(buffer, t.Record...), choice)
 	f.PredictStep(t)
