@@ -12,6 +12,8 @@ The status assessed every group with addresses, also one that the shard map did 
 Such a group is omitted while none of its nodes answers, and otherwise makes the cluster at most degraded. Stopping its machines is the way back.
 The announcement stays, because routers only ever add groups; a later resize uses it, and `cluster replace` changes its addresses.
 
+An independent check found that the first fix trusted the node's own shard map, so a drained node called a cluster with a dead added group healthy. A group now counts as announced only by a confirmed map.
+
 ## Test
 
-`TestAnnouncedGroupWithoutMachinesLeavesTheClusterHealthy` (real processes). The fix costs nothing.
+`TestAnnouncedGroupWithoutMachinesLeavesTheClusterHealthy` and `TestEveryNodeServesTheGroupsOfAResizedCluster` (real processes).

@@ -67,6 +67,11 @@ func TestEveryNodeServesTheGroupsOfAResizedCluster(t *testing.T) {
 	if _, answer := h.callWithToken(platform.NodeID{}, token, registryPath+"PutEntries", `{"entries":[{"name":"test/a"}]}`); !strings.Contains(answer, "of group 2 stored") {
 		t.Errorf("without a majority of the added group, a write to the registry gets %s", answer)
 	}
+	drainedNode.Slot++
+	h.waitUntil("a drained node reports the failure of the added group", func() bool {
+		_, answer := h.callWithToken(drainedNode, token, "/reprise.v1.MonitoringService/GetClusterStatus", "{}")
+		return strings.Contains(answer, `"health":"unavailable","time_micros"`)
+	})
 	changeMajority(addedGroup, h.cluster.Restart)
 	for slot := range platform.GroupSize {
 		h.waitUntil("the added group's registry is intact", func() bool {

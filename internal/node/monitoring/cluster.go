@@ -37,6 +37,8 @@ type clusterMonitor struct {
 	epoch       int64
 	getTopology func() *reprisev1.Topology
 	read        reportReader
+	// confirmShardMap, unless nil, reports whether it has brought the result of getTopology up to date.
+	confirmShardMap func(context.Context) bool
 
 	mutex  sync.Mutex
 	groups []*groupMonitor
@@ -145,6 +147,15 @@ func (g *groupMonitor) getReport() *reprisev1.GroupReport {
 	return report
 }
 
+// countServingGroups returns the first group that is only announced. An old shard map would hide a group that has failed.
+func (c *clusterMonitor) countServingGroups() int {
+	getCount := func() int { return cmp.Or(int(c.getTopology().ShardMap.GetGroupCount()), len(c.getTopology().Groups)) }
+	if getCount() < len(c.getTopology().Groups) && c.confirmShardMap != nil && c.confirmShardMap(context.Background()) {
+		return getCount()
+	}
+	return len(c.getTopology().Groups)
+}
+
 func (c *clusterMonitor) getStatus() *reprisev1.ClusterStatus {
 	groups := c.listGroups()
 	status := &reprisev1.ClusterStatus{
@@ -152,6 +163,8 @@ func (c *clusterMonitor) getStatus() *reprisev1.ClusterStatus {
 		BucketBoundsMicros: activity.BucketBoundsMicros, Groups: make([]*reprisev1.GroupReport, len(groups)),
 	}
 	var requests sync.WaitGroup
+	var groupCount int
+	requests.Go(func() { groupCount = c.countServingGroups() })
 	for index, group := range groups {
 		requests.Go(func() { status.Groups[index] = group.getReport() })
 	}
@@ -160,7 +173,6 @@ func (c *clusterMonitor) getStatus() *reprisev1.ClusterStatus {
 		activity.AddIncrease(status.Activity, nil, group.Activity)
 	}
 	// A group that a resize has only announced serves nothing, and its machines may never start.
-	groupCount := cmp.Or(int(c.getTopology().ShardMap.GetGroupCount()), len(c.getTopology().Groups))
 	isAnnounced := func(group *reprisev1.GroupReport) bool { return int(group.Group) >= groupCount }
 	status.Groups = slices.DeleteFunc(status.Groups, func(group *reprisev1.GroupReport) bool {
 		return isAnnounced(group) && !slices.ContainsFunc(group.Replicas, func(replica *reprisev1.ReplicaReport) bool { return replica.State != nil })

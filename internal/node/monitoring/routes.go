@@ -29,6 +29,7 @@ func (m *Monitor) AddRoutes(routes *server.Routes) {
 			}
 		}
 	})
+	cluster.confirmShardMap = routes.Router.ConfirmShardMap
 	routes.Handle(reprisev1connect.NewMonitoringServiceHandler(service{m, cluster}, routes.HandlerOptions))
 	routes.HandleMetrics("GET /metrics", m.newMetricsHandler())
 	routes.HandlePublic("GET /livez", healthCheck(m.findLivenessFailure))
