@@ -154,7 +154,7 @@ func (p *Endpoint[Request, Reply]) decodeReply(arena *payload.StringArena, choic
 		return errors.New("the body is empty; only the reply type struct{} accepts that")
 	case string(bytes.TrimSpace(body)) == "null" && !slices.Contains(nullableKinds, replyType.Kind()):
 		return fmt.Errorf("the body is null, which %v cannot represent", replyType.Kind())
-	case choice.ChecksUsedMembers || bytes.HasPrefix(body, []byte(payload.InexactReplyPrefix)):
+	case choice.ChecksUsedMembers:
 		body = bytes.TrimPrefix(body, []byte(payload.InexactReplyPrefix))
 		if err := p.replyCodec.CheckReply(body); err != nil {
 			return err

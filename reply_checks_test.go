@@ -42,7 +42,7 @@ func TestReplyIsCheckedByTheRulesOfItsRecord(t *testing.T) {
 		{`{"limit":null,"time":null,"raw":null,"any":null,"names":null}`, true, true},
 		{`{"other":` + strings.Repeat("[", 5000) + "null" + strings.Repeat("]", 5000) + `}`, true, true},
 		{`{"price":null`, false, false},
-		{inexact + `{"other":"\ud800","\ud800":1}`, true, true},
+		{inexact + `{"other":"\ud800","\ud800":1}`, true, false},
 		{inexact + `{"other":"\ud800","price":null}`, false, false},
 		{inexact + `{"any":[{"a":"\ud800"}]}`, false, false},
 		{inexact + `{"raw":{"\ud800":1}}`, false, false},

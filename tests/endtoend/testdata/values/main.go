@@ -31,6 +31,13 @@ func fetchQuote(tx *reprise.Tx, _ struct{}) (string, error) {
 	return fmt.Sprint(reply.Price, " ", reply.Total.String(), " ", reply.Name), nil
 }
 
+// fetchQuoteAndWait stays open with a recorded reply.
+func fetchQuoteAndWait(tx *reprise.Tx, input struct{}) (string, error) {
+	result, err := fetchQuote(tx, input)
+	amounts.Key(tx.ID()).Receive(tx)
+	return result, err
+}
+
 func sendNotification(tx *reprise.Tx, _ struct{}) (string, error) {
 	tx.AllowAbort()
 	_, err := notifications.Fetch(tx, tx.ID())
@@ -60,6 +67,6 @@ func main() {
 		reprise.NewProgram("quote", fetchQuote), reprise.NewProgram("notify", sendNotification), reprise.NewProgram("receive", receiveAmount),
 		reprise.NewProgram("echo", returnInput[json.RawMessage]), reprise.NewProgram("echo-integer", returnInput[int64]),
 		reprise.NewProgram("echo-quote", returnInput[quote]), reprise.NewProgram("echo-pointer", returnInput[*int64]),
-		reprise.NewProgram("settle", settleInStages),
+		reprise.NewProgram("settle", settleInStages), reprise.NewProgram("quote-and-wait", fetchQuoteAndWait),
 	)
 }
