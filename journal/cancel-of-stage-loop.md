@@ -7,6 +7,9 @@
 **Cause.** Each new stage counted as work before the cancellation, and inherited only the labels.
 
 **Fix.** After 16 stages in a row without an earlier message, the next one takes no step. Stopping at the first, or at a repeated program, was rejected: a proof may lead to several stages
-that do not wait, and the next proof also preceded the cancellation. Cancellations and extensions pass to the last outcome. Resolutions stay with their stage, so the SQL copy gets each once.
+that do not wait, and the next proof also preceded the cancellation. All interventions pass to the last outcome, so the SQL copy gets each once.
 
-**Tests.** `TestStagesActAsOneTransaction`, `TestCancellationPermitsALimitedChainOfStagesPerEarlierMessage`.
+**Wrong guesses**, which a second independent test found. A count of earlier messages, less the rejections, included one that each stage returned, and lost one to the rejection of a late message.
+The cancellation now lists the operations. Resolutions first stayed with their stage, so a repeated `tx resolve` without a key answered the next stage's request.
+
+**Tests.** `TestStagesActAsOneTransaction`, `TestLoopsOfStagesAndFollowUps`, `TestCancellationPermitsALimitedChainOfStagesPerEarlierMessage`.

@@ -7,7 +7,8 @@
 **Cause.** The migration knew a transaction by its number, and took a committing stage for its end. It also skipped one whose step a cancellation delayed, and each follow-up that began during the scan.
 
 **Fix.** It follows the ID, waits up to 5 s for a commit that may have a successor, and otherwise reports the transaction. Two further scans visit only the follow-ups that have begun since the previous one.
+One that ends during the last scan is reported: an independent test showed that a chain of retries outran all three.
 
 **Cost.** While another deployment has open transactions, those scans walk the index of deadlines, without reading older rows. A loop that never waits is reported, and needs a pause.
 
-**Test.** `TestMigrationMovesOrReportsStagesAndFollowUps`.
+**Tests.** `TestMigrationMovesOrReportsStagesAndFollowUps`, `TestLoopsOfStagesAndFollowUps`.

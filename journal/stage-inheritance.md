@@ -15,3 +15,5 @@ The options in the files below were compared by reading the code. None was timed
 | Messages | [stage-repeats-message](stage-repeats-message.md), [stage-drops-retained-message](stage-drops-retained-message.md), [topic-positions-exceed-limit](topic-positions-exceed-limit.md) |
 | Operators | [migration-skips-stage](migration-skips-stage.md), [cancel-of-stage-loop](cancel-of-stage-loop.md), [abort-hides-stages](abort-hides-stages.md) |
 | Moves | [move-drops-fallbacks-and-deadline](move-drops-fallbacks-and-deadline.md) |
+
+The load of the independent test `programs` expects a follow-up to inherit the amounts of its `StartOnAbort`. Its copy was adapted to the manual: one from an earlier stage has at most what each commit has kept.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
@@ -97,7 +98,7 @@ func (e *Execution) SetFollowUp(request *programpb.Operation, isProvisional bool
 // START_ON_ABORT or nil. An abort before the engine has that step would otherwise compensate the stage that has committed.
 func (e *Execution) findNextFollowUp(kept []*programpb.Effect) (followUp *programpb.Operation) {
 	w, continuation := e.workspace, e.stage.continuation
-	if w.isNested {
+	if _, isSkipped := e.patches.results[programtext.LookAheadPatch]; isSkipped || w.isNested {
 		return nil
 	}
 	if w.nestedRuntime == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/annotations"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -60,8 +61,8 @@ var transactionFieldRules = map[protoreflect.Name]fieldRules{
 	// Retention begins with the first stage, and ends no earlier than limits.DefaultDeadline after the present one began.
 	"retention_start_time": {stage: derived},
 	"retention_end_time":   {stage: derived},
-	// Both get the labels. A stage also gets the interventions other than resolutions.
-	"annotations": {stage: derived, followUp: derived},
+	// A follow-up gets only the labels.
+	"annotations": {stage: copied, followUp: derived},
 	// Children keep the fallbacks of the first stage and of the parent. A move translates the sequences.
 	"migration_sequences": {stage: derived, followUp: derived},
 	"ancestor_start_time": {stage: copied, followUp: derived},
@@ -108,7 +109,8 @@ func newRandomPredecessor(seed uint64) *Transaction {
 	random, predecessor := rand.New(rand.NewPCG(seed, 0)), &Transaction{}
 	testkit.NewRandomMessage(random, &predecessor.Transaction)
 	predecessor.Number, predecessor.TopicCursors = 1+seed, cloneCursors(predecessor.TopicCursors)
-	predecessor.Annotations = annotations.EncodeLabels([]*programpb.Attribute{{Name: "route"}})
+	predecessor.Annotations = annotations.AddIntervention(annotations.EncodeLabels([]*programpb.Attribute{{Name: "route"}}),
+		&historypb.Intervention{Action: annotations.ActionResolveReply, IdempotencyKey: "key"})
 	return predecessor
 }
 

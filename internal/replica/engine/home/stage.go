@@ -2,10 +2,13 @@ package home
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
+	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
@@ -70,6 +73,29 @@ func (s *State) inheritConsumedMessages(t, next *Transaction) {
 	if s.exchange.IsInList(t.local.GetReference()) {
 		s.addSuccessorToList(next)
 	}
+}
+
+// workerFailureCodes are those of a step that has exhausted or ended its worker.
+var workerFailureCodes = []string{abortcode.CPULimit, abortcode.MemoryLimit, abortcode.StackOverflow, abortcode.WorkerCrash}
+
+// retryWithoutLookAhead reports whether it repeats a failed step. The last step of a stage with a follow-up includes the first of
+// the next stage, whose failure must not prevent the commit.
+func (s *State) retryWithoutLookAhead(t *Transaction, failure *enginepb.Failure) bool {
+	if t.FollowUp == nil || !slices.Contains(workerFailureCodes, failure.Code) {
+		return false
+	}
+	for reader := wire.NewReader(t.Record); reader.Next(); {
+		if progress.DecodeChoice(&reader).SkippedPatch == programtext.LookAheadPatch {
+			return false
+		}
+	}
+	s.appendToRecord(t, progress.AppendChoice(nil, &programpb.Choice{SkippedPatch: programtext.LookAheadPatch}))
+	t.Runnable = true
+	if t.Cancellation != nil {
+		t.Cancellation.HasWork = true
+	}
+	s.reportRunnable(t)
+	return true
 }
 
 // adoptInheritedFollowUp is part of the abort of t. Until then that follow-up is only in the marker, so it permits no abort.

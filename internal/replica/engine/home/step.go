@@ -110,7 +110,9 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.report.Runnable[t.runnableIndex] = nil // endEntry closes the gap.
 	}
 	if failure != nil {
-		s.failTransaction(t, failure.Code, failure.Message)
+		if !s.retryWithoutLookAhead(t, failure) {
+			s.failTransaction(t, failure.Code, failure.Message)
+		}
 		return
 	}
 	if step.IsMalformed || step.IsCompletionMalformed {

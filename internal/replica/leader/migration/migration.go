@@ -41,7 +41,7 @@ const (
 	// An ending transaction is examined at endingPollInterval, up to maxEndingPollCount times.
 	endingPollInterval = 20 * time.Millisecond
 	maxEndingPollCount = 250
-	// maxScanCount lets a migration reach the follow-up of a follow-up.
+	// maxScanCount lets a migration reach the follow-up of a follow-up. A longer chain is reported.
 	maxScanCount = 3
 )
 
@@ -91,7 +91,7 @@ type cursor struct {
 
 // job is the migration of one transaction, through all its stages.
 type job struct {
-	id                            string
+	id, program                   string
 	attemptCount, endingPollCount int
 }
 
@@ -169,7 +169,7 @@ func (m *Migrator) scanTransactions(c *Chunk) {
 		byteCount += len(t.Input) + len(t.Record)
 		if (t.Deployment != c.target.Number || t.Status == stateview.Held) && (c.cursor.ScanIndex == 0 || t.IsFollowUp) {
 			c.unfinishedCount++
-			m.advanceJob(c, &job{id: strings.Clone(t.ID)})
+			m.advanceJob(c, &job{id: strings.Clone(t.ID), program: strings.Clone(t.Program)})
 		}
 		return transactionCount < maxChunkTransactions && byteCount < maxChunkBytes
 	}
@@ -179,11 +179,16 @@ func (m *Migrator) scanTransactions(c *Chunk) {
 
 // advanceJob makes the next attempt, unless the previous one has succeeded or none is left.
 func (m *Migrator) advanceJob(c *Chunk, j *job) {
+	// No later scan would find the follow-up of a transaction that ends during the last one.
+	isLastScan := c.cursor.ScanIndex+1 >= maxScanCount
 	switch t, isOpen := m.reader.FindCandidate(j.id); {
 	case isOpen && t.Deployment == c.target.Number && (j.attemptCount > 0 || t.Status != stateview.Held):
 		c.result.MigratedCount++
 		m.finishTransaction(c)
-	case !isOpen || t.IsFinal:
+	case !isOpen && isLastScan && slices.Contains(c.target.Manifest.Programs, j.program):
+		m.reportFailure(c, stateview.Transaction{ID: j.id, Program: j.program},
+			"it has ended during the last scan, and may have started another follow-up; migrate again, or pause its deployment first")
+	case !isOpen || t.IsFinal && (!isLastScan || j.attemptCount+j.endingPollCount == 0):
 		m.finishTransaction(c)
 	case t.IsEnding && j.endingPollCount < maxEndingPollCount:
 		j.endingPollCount++

@@ -26,5 +26,5 @@ func main() {
 		serveChild(string(release))
 		return
 	}
-	reprise.Serve(slices.Concat(branchPrograms, stagePrograms, followUpPrograms, []reprise.Program{reprise.NewProgram("deposit", deposit), reprise.NewProgram("pay", pay)})...)
+	reprise.Serve(slices.Concat(loopPrograms, branchPrograms, stagePrograms, followUpPrograms, []reprise.Program{reprise.NewProgram("deposit", deposit), reprise.NewProgram("pay", pay)})...)
 }

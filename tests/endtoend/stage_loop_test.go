@@ -1,0 +1,62 @@
+package endtoend
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
+)
+
+func TestLoopsOfStagesAndFollowUps(t *testing.T) {
+	t.Parallel()
+	c := startStageCluster(t, 1)
+	c.checkCancellationBehindProofs()
+	c.checkCancellationWithReturnedProof()
+	c.checkCrashOfNextStage()
+	c.checkMigrationOfRetries()
+}
+
+func (c stageCluster) checkCancellationBehindProofs() {
+	const proofCount = 40
+	var proofs []client.Message
+	for index := range proofCount {
+		proofs = append(proofs, client.Message{ID: fmt.Sprint(index), Name: "proofs", Key: []string{"amended"}})
+	}
+	c.startTransaction("amended", "amend", nil)
+	c.requireCommand(true, "", "deployment", "pause", c.first.id)
+	c.programs.sendAll(proofs...)
+	c.requireNoError(c.client.CancelAsync(c.ctx, "amended", func(client.WriteResult, error) {}))
+	c.waitForState("amended", "has a pending cancellation", func(found client.Transaction) bool { return found.CancellationPending })
+	c.requireCommand(true, "", "deployment", "resume", c.first.id)
+	if stage := c.cancelTransaction("amended").Stage; stage != proofCount+1 {
+		c.Errorf("the cancellation aborts stage %d, expected the one after %d earlier proofs", stage, proofCount)
+	}
+}
+
+func (c stageCluster) checkCancellationWithReturnedProof() {
+	c.sendProof("listener", "proof")
+	c.startTransaction("listener", "listen", nil)
+	c.cancelTransaction("listener")
+}
+
+func (c stageCluster) checkCrashOfNextStage() {
+	c.startTransaction("crashing", "crash", nil)
+	if stage := c.requireOutcome("crashing", abortcode.WorkerCrash).Stage; stage != 2 {
+		c.Errorf("the crash aborts stage %d, expected 2", stage)
+	}
+}
+
+func (c stageCluster) checkMigrationOfRetries() {
+	c.startTransaction("attempt", "retry", nil)
+	c.requireCommand(true, "", "deploy", c.second.path)
+	report, err := c.client.Migrate(c.ctx, c.second.id, client.MigrateOptions{})
+	c.requireNoError(err)
+	c.requireCommand(true, "", "deployment", "pause", c.first.id)
+	c.requireCommand(true, "", "deployment", "pause", c.second.id)
+	filter := &reprisev1.TransactionFilter{Statuses: []reprisev1.TransactionState{reprisev1.TransactionState_TRANSACTION_STATE_OPEN}, Program: "retry", Deployment: c.first.id}
+	if count := c.countListed(filter); count > 0 && report.FailedCount == 0 {
+		c.Errorf("%d attempts stay on the first release after a migration without failures", count)
+	}
+}
