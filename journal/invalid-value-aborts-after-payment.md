@@ -10,6 +10,6 @@ reservation, and the bank paid 600 from an account of 300.
 **Fix.** The list names what aborts. A code cannot tell that, because a program may return `invalid_argument` itself, and the SDK reports a deadlock as
 `program_error`. So the step says whether the program has returned the error. That flag is outside the completion, whose bytes and hash stay the same.
 
-**Cost.** Executables of earlier SDKs lack the flag. Their `invalid_argument` now holds even if the program has returned it, and their deadlock still aborts.
+**Cost.** Executables of earlier SDKs lack the flag. Their `invalid_argument` now holds even if the program has returned it. Their deadlock is recognized by its message.
 
 **Tests.** `TestOnlyAReturnedErrorAbortsAfterAPayment`, `TestEveryErrorOfTheSDKExceptAMismatchIsAFailure`.

@@ -35,3 +35,12 @@ func TestCodeIdentifiesAFailureOfAnEarlierSDK(t *testing.T) {
 		}
 	}
 }
+
+func TestDeadlockOfAnEarlierSDKIsAFailure(t *testing.T) {
+	var step Step
+	completion := &programpb.Completion{ErrorCode: abortcode.ProgramError, ErrorMessage: "deadlock: every branch waits for a private channel or another branch"}
+	step.DecodeFields(wire.Encode(&programpb.Step{Completion: wire.Encode(completion)}))
+	if step.GetFailure() == nil {
+		t.Error("the deadlock counts as an error that the program has returned")
+	}
+}

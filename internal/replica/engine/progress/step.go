@@ -192,14 +192,22 @@ func (d *Step) HasConsecutiveIDs(firstID uint32) bool {
 	return true
 }
 
-// earlierFailureCodes are those with which an SDK that predates Step.is_program_error ends a program.
+// An SDK that predates Step.is_program_error ends a program with one of earlierFailureCodes, or with earlierDeadlockMessage.
 var earlierFailureCodes = []string{abortcode.Panic, abortcode.LimitExceeded, abortcode.InvalidArgument}
+
+const earlierDeadlockMessage = "deadlock: every branch waits for a private channel or another branch"
 
 // GetFailure returns the error of the completion, whatever its code, unless the program has returned it or it is a replay
 // mismatch. It returns nil without such an error.
 func (d *Step) GetFailure() *enginepb.Failure {
-	code := string(d.ErrorCode)
-	if code == "" || code == abortcode.ReplayMismatch || d.isProgramError || !d.hasErrorOrigin && !slices.Contains(earlierFailureCodes, code) {
+	code, isProgramError := string(d.ErrorCode), d.isProgramError
+	if code == "" || code == abortcode.ReplayMismatch {
+		return nil
+	}
+	if !d.hasErrorOrigin {
+		isProgramError = !slices.Contains(earlierFailureCodes, code) && string(d.ErrorMessage) != earlierDeadlockMessage
+	}
+	if isProgramError {
 		return nil
 	}
 	return &enginepb.Failure{Code: code, Message: string(d.ErrorMessage)}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 )
 
 type operationKey struct {
@@ -94,6 +95,10 @@ func (c *Checker) checkChoice(t *transaction, choice *programpb.Choice, now int6
 	t.markerBytes = 0
 	if choice.StageStart != nil {
 		t.checkStageStart(choice.StageStart)
+		return
+	}
+	if choice.SkippedPatch == programtext.LookAheadPatch {
+		t.checkLookAheadMarker()
 		return
 	}
 	operation := t.operations[operationKey{choice.Operation, choice.Digest}]

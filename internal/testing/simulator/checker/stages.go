@@ -75,6 +75,14 @@ func (t *transaction) hasConsumed(m *message) bool {
 	return t != nil && (slices.Contains(t.consumedMessages, m) || t.previousStage.hasConsumed(m))
 }
 
+// checkLookAheadMarker permits one repetition of a step that has failed on two replicas after a StartOnAbort.
+func (t *transaction) checkLookAheadMarker() {
+	if t.hasLookAheadMarker || !t.hasReproducedFailure() || !t.hasCalledStartOnAbort() {
+		Fail(CheckReplay, "transaction %q repeats a step twice, without a reproduced failure, or without a follow-up", t.id)
+	}
+	t.hasLookAheadMarker = true
+}
+
 // checkStageStart checks the marker with which the record of a later stage begins.
 func (t *transaction) checkStageStart(marker *programpb.StageStart) {
 	if len(t.choices) > 0 || marker.CommittedStageCount != t.committedStageCount || !bytes.Equal(marker.Result, t.previousStage.outcome.Result) {

@@ -65,6 +65,8 @@ type transaction struct {
 	// outcomeEntry is a value of Checker.entryCount.
 	outcomeEntry int
 
+	// hasLookAheadMarker is set once a failed step is repeated.
+	hasLookAheadMarker bool
 	// consumedMessages is set at the commit.
 	consumedMessages []*message
 	// fetchOperations holds the IDs of the committed fetches.

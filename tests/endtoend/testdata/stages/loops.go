@@ -29,10 +29,10 @@ func listen(tx *reprise.Tx, _ struct{}) (int, error) {
 	return tx.GetStage(), tx.Continue("listen", nil)
 }
 
-// amend rejects the messages of its earlier stages, and receives one proof per stage.
+// amend receives one proof per stage. From the sixth on, it then rejects the message of the fifth.
 func amend(tx *reprise.Tx, _ struct{}) (int, error) {
-	tx.Select(amendments.Key(tx.ID()), reprise.After(0))
 	proofs.Key(tx.ID()).Receive(tx)
+	tx.Select(amendments.Key(tx.ID()), reprise.After(0))
 	if tx.GetStage() == 5 {
 		invalidAmendments.Key(tx.ID()).Send(tx, 1)
 	}
