@@ -13,6 +13,9 @@ One that names none and would let the key leave again applies only to the first 
 Every operator's call that writes (resolve, extend, quarantine, placement, restore, registry, deleting messages) tracks its attempts, and ends in
 `outcome_unknown` if one may have applied. Two of them had the node answer `not_leader` after proposing. `tx extend --by` no longer asks for a repetition after a partial effect.
 
+An independent check of the fix found that a repetition without `--key` still answered the request of the next stage, because resolutions stayed in the outcome of their stage.
+They now pass to the next one.
+
 **Rejected:** counting every possibly processed attempt. An idempotent request retries every 5 s, so a file could never answer it. Counting the interventions:
 only the latest 1,000 are kept, so the count can fall back.
 

@@ -53,6 +53,7 @@ func (c *check) resolveHeldRequest(request client.UnresolvedRequest) {
 		return
 	}
 	resolution := newReplyResolution(transfer, request.Key, operatorIssuer)
+	resolution.Attempt = request.Attempt
 	if !c.bank.settleTransfer(transfer) {
 		resolution.Action, resolution.Reply = client.ResolveFailed, nil
 	}

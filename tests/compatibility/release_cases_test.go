@@ -368,7 +368,7 @@ func (r *caseRun) resolveIfHeld(id string, resolutionFlags ...string) {
 		for request, err := range r.client.ListUnresolvedRequests(r.ctx) {
 			r.requireNoError(err)
 			if request.TransactionID == r.expandNames(id) {
-				r.runReprise(append([]string{"tx", "resolve", request.TransactionID, r.getAddressFlag()}, resolutionFlags...)...)
+				r.runReprise(append([]string{"tx", "resolve", request.TransactionID, "--key", request.Key, r.getAddressFlag()}, resolutionFlags...)...)
 				return nil
 			}
 		}

@@ -255,7 +255,7 @@ func (c *scriptCluster) resumeRestore() {
 		if !request.IsInDoubt {
 			c.Errorf("%+v is still held, and not in doubt", request)
 		}
-		c.runReprise("tx", "resolve", request.TransactionID, "--send", c.getAddressFlag())
+		c.runReprise("tx", "resolve", request.TransactionID, "--key", request.Key, "--attempt", request.Attempt, "--send", c.getAddressFlag())
 	}
 	c.runReprise("restore", "resume", c.getAddressFlag())
 }

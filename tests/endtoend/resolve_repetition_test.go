@@ -62,13 +62,15 @@ func TestRepeatedResolutionAnswersNoLaterAttempt(t *testing.T) {
 		c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", action, "--key", first.Key, "--attempt", second.Attempt, "--"+action)
 	}
 
-	c.startAll(client.StartRequest{ID: "two-payees", Program: "pay", Input: []string{"first", "second"}})
-	first := c.waitForHeldAttempt("two-payees", client.UnresolvedRequest{})
-	c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", "two-payees", "--reply", `{"price":1}`)
-	second := c.waitForHeldAttempt("two-payees", first)
-	c.requireCommand(false, "has had resolve_reply for the key "+first.Key, "tx", "resolve", "two-payees", "--reply", `{"price":1}`)
-	c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", "two-payees", "--key", second.Key, "--reply", `{"price":20}`)
-	c.checkFetchResult("two-payees", "total 21")
+	for program, expectedResult := range map[string]string{"pay": "total 21", "pay-in-stages": "total 20"} {
+		c.startAll(client.StartRequest{ID: program, Program: program, Input: []string{"first", "second"}})
+		first := c.waitForHeldAttempt(program, client.UnresolvedRequest{})
+		c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", program, "--reply", `{"price":1}`)
+		second := c.waitForHeldAttempt(program, first)
+		c.requireCommand(false, "has had resolve_reply for the key "+first.Key, "tx", "resolve", program, "--reply", `{"price":1}`)
+		c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", program, "--key", second.Key, "--reply", `{"price":20}`)
+		c.checkFetchResult(program, expectedResult)
+	}
 }
 
 func TestOperatorsCallHasTheEffectThatItReports(t *testing.T) {

@@ -71,6 +71,15 @@ func payAll(tx *reprise.Tx, payees []string) (string, error) {
 	return fmt.Sprint("total ", total), nil
 }
 
+// payInStages pays one payee in each stage.
+func payInStages(tx *reprise.Tx, payees []string) (string, error) {
+	result, err := payAll(tx, payees[:1])
+	if err == nil && len(payees) > 1 {
+		err = tx.Continue("pay-in-stages", payees[1:])
+	}
+	return result, err
+}
+
 // readLink returns a header of the reply, or nothing after an error.
 func readLink(tx *reprise.Tx, _ struct{}) (string, error) {
 	tx.AllowAbort()
@@ -79,5 +88,6 @@ func readLink(tx *reprise.Tx, _ struct{}) (string, error) {
 }
 
 func main() {
-	reprise.Serve(reprise.NewProgram("call", callEndpoint), reprise.NewProgram("pay", payAll), reprise.NewProgram("read-link", readLink))
+	reprise.Serve(reprise.NewProgram("call", callEndpoint), reprise.NewProgram("pay", payAll),
+		reprise.NewProgram("pay-in-stages", payInStages), reprise.NewProgram("read-link", readLink))
 }
