@@ -8,6 +8,7 @@
 | Exit with SQLSTATE 42P05 behind PgBouncer | Named prepared statements belong to a session. | Only their descriptions are cached. |
 | A standby waited 63 s for a paused exporter | `opening.sql` locked a row without the advisory lock, by which a successor finds a paused session. Adding a group's row did the same. | Both are writes of a claim. |
 | A batch that takes over 15 s never arrives | The silence timeout applied to whole batches. | It doubles after each expiry. Counting bytes instead would let other groups and error responses hide a silent group. |
+| No progress after growth, if `--address` is a drained node | Each attempt began with that node's outdated topology. | An attempt continues on the connection that has learned of the groups. `TestSQLCopyThroughADrainedNodeFollowsGrowth` shows it. |
 | One long `shipper` stopped the copy | The manual recommended a B-tree index. | It recommends a GIN index of hashes. A hash index would keep all rows of a shipper in one chain of overflow pages. |
 | The manual's query listed open contracts | Stages and follow-ups have the labels too. | It selects the last outcome of one program. |
 

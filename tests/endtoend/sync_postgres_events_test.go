@@ -80,3 +80,18 @@ func TestSQLCopySurvivesAPauseAFailoverAndUnusualValues(t *testing.T) {
 	waitForOutcome("random")
 	h.database.RequireRows(fmt.Sprintf("SELECT input::text = '%s'::jsonb::text, result::text = input::text FROM reprise.outcomes WHERE transaction_id = 'random'", expected), "t|t")
 }
+
+func TestSQLCopyThroughADrainedNodeFollowsGrowth(t *testing.T) {
+	t.Parallel()
+	drained := startDrainedCluster(t, false)
+	h := syncHarness{inspectionHarness{drained, drained.getProgramCluster()}, postgrestest.Start(t)}
+	groups := h.client.GetTopology().Groups
+	h.startExporter("--address", groups[1].Addresses[0])
+	h.requireReconciliation("reprise")
+	h.requireNoError(h.cluster.StartGroups(h.ctx, 3))
+	// A request to the drained node could tell it of the added group.
+	requireCommand(t, true, "Group 2 has", "cluster", "resize", "--groups", "2", "--topology", h.cluster.GetTopologyPath(), "--address", groups[0].Addresses[0])
+	h.requireReconciliation("reprise")
+	h.database.RequireRows("SELECT count(*) FROM reprise.streams", "3")
+	h.database.RequireRows("SELECT count(*) FROM reprise.outcomes", fmt.Sprint(drainedAccountCount))
+}

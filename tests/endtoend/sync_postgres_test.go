@@ -42,7 +42,10 @@ func (h syncHarness) startExporter(arguments ...string) exporterProcess {
 	logFile, err := os.Create(filepath.Join(h.TempDir(), "sync.log"))
 	h.requireNoError(err)
 	defer logFile.Close()
-	arguments = append([]string{"sync", "postgres", "--database", h.database.URL, "--address", strings.Join(h.cluster.GetClientAddresses(), ",")}, arguments...)
+	if !slices.Contains(arguments, "--address") {
+		arguments = append(arguments, "--address", strings.Join(h.cluster.GetClientAddresses(), ","))
+	}
+	arguments = append([]string{"sync", "postgres", "--database", h.database.URL}, arguments...)
 	exporter := exporterProcess{exec.CommandContext(h.ctx, filepath.Join(binaryDirectory, "reprise"), arguments...), logFile.Name()}
 	exporter.Stderr = logFile
 	h.requireNoError(exporter.Start())

@@ -48,7 +48,7 @@ type Cluster interface {
 
 // Config holds the parameters of Run.
 type Config struct {
-	// RunWithCluster calls action with a new connection, which has the present topology.
+	// RunWithCluster calls action with a new connection.
 	RunWithCluster func(action func(Cluster) error) error
 	// DatabaseURL is a connection string of libpq. The variables PGHOST and so on supply its defaults.
 	DatabaseURL string
@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	defer target.pool.Close()
 	e := &exporter{config, target}
 	for {
-		err := config.RunWithCluster(func(cluster Cluster) error { return e.copyCluster(ctx, cluster) })
+		err := config.RunWithCluster(func(cluster Cluster) error { return e.copyGrowingCluster(ctx, cluster) })
 		if errors.Is(err, errSuperseded) {
 			e.Logger.Warn("another exporter writes this schema; standing by until it stops")
 			err = e.waitUntilIdle(ctx)
@@ -115,6 +115,18 @@ func Run(ctx context.Context, config Config) error {
 				e.SilenceTimeout = min(2*e.SilenceTimeout, maxSilenceFactor*config.SilenceTimeout)
 			}
 			contexttime.Sleep(ctx, retryDelay)
+		}
+	}
+}
+
+// copyGrowingCluster keeps a connection that has learned of further groups. A new one may begin with the topology of a
+// node that never learns of them, such as one of a drained group.
+func (e *exporter) copyGrowingCluster(ctx context.Context, cluster Cluster) error {
+	for {
+		groupCount := rpc.GetShardMap(cluster.GetTopology()).GetGroupCount()
+		err := e.copyCluster(ctx, cluster)
+		if !errors.Is(err, errGrown) || rpc.GetShardMap(cluster.GetTopology()).GetGroupCount() == groupCount {
+			return err
 		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	maxConcurrentSegments = 4
 )
 
+var errGrown = errors.New("the cluster has grown")
+
 // finalWatermark is that of a removed group, which holds no other group's progress back.
 var finalWatermark = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 
@@ -45,7 +47,7 @@ func (e *exporter) copyStreams(ctx context.Context, cluster Cluster, positions [
 		streamContext, watchdog := startSilenceWatchdog(ctx, e.SilenceTimeout, groupNames...)
 		err := watchdog.stopWatching(cluster.WatchOutcomes(streamContext, options, func(batch client.OutcomeBatch) error {
 			if groupCount := max(batch.GroupCount, batch.Group+1); groupCount > len(writers) {
-				return fmt.Errorf("the cluster has grown from %d to %d groups", len(writers), groupCount)
+				return fmt.Errorf("%w from %d to %d groups", errGrown, len(writers), groupCount)
 			}
 			if batch.IsFinal {
 				final := &segment{end: position{batch.Cursor, finalWatermark.UnixMicro()}}
