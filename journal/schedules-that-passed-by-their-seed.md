@@ -6,10 +6,15 @@ so any change of timing could have broken them. A model traced them. No seed or 
 | Test | Failed seeds of 8, before the shift | Cause | Change |
 |---|---|---|---|
 | `TestOnlyTerminateAbortsTransactionThatStaysRunnable` | 6 | The cancellation overtook the start. | It waits for the start. |
-| `TestSlowStepsAreBoundedAndRefuseStartsAtTheBacklogLimit` | 1 | First attempts, which the limit of 512 does not cover, lasted beyond the fixed 2 s. | The 2 s begin once each step has had an attempt. |
+| `TestSlowStepsAreBoundedAndRefuseStartsAtTheBacklogLimit` | 1 | A split batch among the starts; see below. | No batch is split. |
+| `TestPublicationSharesItsEntryWithTheStepsOfItsWaiters` | 1 | The same. Also, a message waits for no predicted step, and the workers' delays are random. | No batch is split, and the validation ends last. |
 | `TestBusyRouteIsNotReplaced` | 1 | The second relay served another peer: the first relay itself, whose direct link the busy route fills. | Segments for a relay in use are not counted. |
-| `TestPublicationSharesItsEntryWithTheStepsOfItsWaiters` | 1 | A message waits for no predicted step, and the workers' delays are random. | The validation ends last, and 30 transactions precede the publication. |
 
-Afterwards the first and the third passed 12 seeds, and the fourth 40. The second passed 11: at seed 11 its first starts are never all acknowledged, which is not traced.
-Without the 30 transactions, the fourth still failed 5 of 40 seeds, mostly with exactly 32 or 64 finished waiters; that cause is not traced either.
-It fails if `maxPredictedWakeUps` is 100.
+The simulator delivers one batch in ten in two parts. The leader takes the later part for slow tasks of 50 ms, and for a while runs only 64 or 96 tasks of that program at once.
+That limited the predicted steps. It also explains the slow first attempts and the refused starts of the other test, which end without such splits.
+
+The first changes were weaker, as an independent review by a model found: one test waited without a bound for the first attempts, and the other ran 30 transactions
+first, which let the estimate decay. Both are undone. The second and third test now pass 40 seeds, and the other two 12. The third fails if `maxPredictedWakeUps` is 100.
+
+**Still weaker than before:** the third test does not notice steps that become slower than the validation, and the fourth a needless change of the route to the relay itself.
+Both held only at some seeds.

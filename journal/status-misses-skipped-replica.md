@@ -8,7 +8,7 @@
 
 **Fix.** The dispatcher publishes a report whenever a skip reason changes, before it proposes the decisions. An outcome passes the same queue later.
 That alone would leave a race, because a late attestation can make the replica awaited again before the client asks. So the status also names a slow replica
-that the latest decision has skipped, until the next decision or for 2 s.
+for at least 1 s after a decision has skipped it. At first the next decision ended that, which a review found too early under load.
 
 **Cost.** One comparison of five reasons per batch of the scheduling stage, and one report per change.
 

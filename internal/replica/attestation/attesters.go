@@ -14,6 +14,8 @@ const (
 	lagSmoothing = 16
 	// lagTimeout is for how long measured lags count. On a quiet group they say nothing about the next commit.
 	lagTimeout = 2 * time.Second
+	// minReportTime lets a client find the replicas that its commit has skipped in the status, despite later commits.
+	minReportTime = time.Second
 	// allowedRoundTrips covers the attestation's own round trip, and as much again for jitter or a repeated append.
 	allowedRoundTrips = 2
 	// maxSlowdown is how many times as long as the majority a replica may take under the same load. Load delays some
@@ -91,8 +93,9 @@ type attester struct {
 	// keepsUp is set while it answers within getOverdueTimeout.
 	isOverdue, keepsUp      bool
 	backoff, backoffEndTime time.Duration
-	// wasSkipped is set if the latest decision did not wait for its attestation.
+	// wasSkipped is set from a decision that does not wait for it, at skipTime, until one includes it minReportTime later.
 	wasSkipped bool
+	skipTime   time.Duration
 }
 
 // slowdownPeriod has the times of the first and the last attestation in a series beyond maxLastingSlowdown.
@@ -226,10 +229,14 @@ func (s *attesterSet) getAwaited() (awaited slotSet) {
 }
 
 // recordDecision keeps a replica in the list of the skipped ones if its attestation arrives just after the decision.
-func (s *attesterSet) recordDecision(r *attestationRound) {
+func (s *attesterSet) recordDecision(r *attestationRound, now time.Duration) {
 	skipped := (r.timedOut | ^s.getAwaited()) &^ r.answered
 	for slot := range s.attesters {
-		s.attesters[slot].wasSkipped = skipped.containsSlot(slot)
+		if a := &s.attesters[slot]; skipped.containsSlot(slot) {
+			a.wasSkipped, a.skipTime = true, now
+		} else if now-a.skipTime >= minReportTime {
+			a.wasSkipped = false
+		}
 	}
 }
 
@@ -252,7 +259,7 @@ func (c *Collector) GetSkipReasons() (reasons SkipReasons) {
 	return reasons
 }
 
-// ListSkippedReplicas returns the replicas whose attestations the latest or the next decision does not wait for.
+// ListSkippedReplicas returns the replicas whose attestations a recent or the next decision does not wait for.
 func (c *Collector) ListSkippedReplicas() (list []SkippedReplica) {
 	s := &c.attesters
 	for slot, reason := range c.GetSkipReasons() {

@@ -309,7 +309,7 @@ func (c *Collector) decideRound(r *attestationRound) {
 			continue
 		}
 		candidate.isDecided = true
-		c.attesters.recordDecision(r)
+		c.attesters.recordDecision(r, c.config.Loop.Now())
 		c.decisionCount++
 		r.undecidedCount--
 		if !r.isRetried {

@@ -53,6 +53,9 @@ type WorkerFaults struct {
 	// IsQueuedForever selects tasks that get no worker, as behind endless loops. KillsWorker selects those that end with
 	// a machine fault. Both may be nil.
 	IsQueuedForever, KillsWorker func(*Node, *programpb.Task) bool
+	// KeepsBatchesWhole keeps the results of one batch in ten from arriving in two parts. A leader takes the later part for
+	// slow tasks, and then runs fewer tasks of their program at once.
+	KeepsBatchesWhole bool
 	// repeatedID is the transaction of that next execution.
 	repeatedID string
 }
@@ -166,7 +169,7 @@ func (e *executor) Execute(path string, encoded []byte, deliver func([]*programp
 		return
 	}
 	isFailing := c.drawChance(c.WorkerFaults.FailureProbability)
-	isSplit := isFailing || (len(batch.Tasks) > 1 && c.drawChance(0.1))
+	isSplit := isFailing || (len(batch.Tasks) > 1 && c.drawChance(0.1) && !c.WorkerFaults.KeepsBatchesWhole)
 	var parts [2][]*programpb.TaskResult
 	for i, task := range batch.Tasks {
 		part := &parts[0]

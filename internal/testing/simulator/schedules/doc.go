@@ -121,8 +121,8 @@
 //     keeps applying the log may also take four times as long as the majority, or twice as long for more than 0.5 s. It is
 //     awaited again once it answers in time and has had no timeout for 200 ms, or after 2 s without a commit. The 200 ms
 //     double, up to 2 s, if it is skipped again within 2 s. A round trip counts as 500 ms until it is measured, and a
-//     longer route counts from the first message that it delays. The status names the replica until a decision includes
-//     it again, or for 2 s.
+//     longer route counts from the first message that it delays. The status names the replica for at least 1 s after a
+//     decision has skipped it.
 //   - excluded: It was the only dissenter three times without a matching replay of that program in between. Its dissent is
 //     ignored for that deployment, with an alarm, and it is not ready. That applies to at most one replica of a group, and
 //     can also hide a nondeterministic program's dissent there.

@@ -168,6 +168,7 @@ func TestSlowStepsBlockNoFastStepOfTheirProgram(t *testing.T) {
 
 func TestSlowStepsAreBoundedAndRefuseStartsAtTheBacklogLimit(t *testing.T) {
 	runSchedule(t, "", simulator.Options{Settings: topology.Settings{MaxBacklog: 1500}}, func(s *scenario) {
+		s.WorkerFaults.KeepsBatchesWhole = true
 		ids := s.startBurst(2000, burstSubscription)
 		queuedIDs := map[string]bool{}
 		s.WorkerFaults.IsQueuedForever = func(node *simulator.Node, task *programpb.Task) bool {
@@ -175,8 +176,6 @@ func TestSlowStepsAreBoundedAndRefuseStartsAtTheBacklogLimit(t *testing.T) {
 			return isBurstTask(node, task)
 		}
 		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
-		// The limit does not cover first attempts, whose pace depends on the size of the first batch.
-		s.runUntil("each step has had an attempt", func() bool { return len(queuedIDs) >= len(ids) })
 		s.World.RunFor(2 * time.Second)
 		clear(queuedIDs)
 		s.World.RunFor(time.Second)

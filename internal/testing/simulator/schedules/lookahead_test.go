@@ -3,7 +3,6 @@ package schedules
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -40,18 +39,19 @@ func TestPublicationSharesItsEntryWithTheStepsOfItsWaiters(t *testing.T) {
 	// A wake-up of waiterCount waiters has several turns.
 	const waiterCount = 150
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.WorkerFaults.KeepsBatchesWhole = true
 		wait := script.Instruction{Kind: script.KindSelect, Sources: []script.Source{{IsTopic: true, Key: "voyage"}}}
 		var ids []string
 		for range waiterCount {
 			ids = append(ids, s.startScript(0, wait, s.newTallyCredit(0)))
 		}
-		// Directly after the starts, the leader may predict only the first turns of the wake-up.
-		s.commitTransactions(0, 30)
 		s.World.RunFor(settleTime)
 		// The message waits for no predicted step, and workers have random delays, so its validation must be the last task.
-		validationTime := s.World.Now() + 50*time.Millisecond
+		isDelayed := false
 		s.WorkerFaults.IsQueuedForever = func(_ *simulator.Node, task *programpb.Task) bool {
-			return task.Kind != programpb.TaskKind_TASK_KIND_STEP && s.World.Now() < validationTime
+			isFirstValidation := task.Kind != programpb.TaskKind_TASK_KIND_STEP && !isDelayed
+			isDelayed = isDelayed || isFirstValidation
+			return isFirstValidation
 		}
 		s.Publish(newMessage(script.NewsTopic, "voyage", "arrival"))
 		hasMessage := func(entry *enginepb.Entry) bool { return len(entry.Messages) > 0 }

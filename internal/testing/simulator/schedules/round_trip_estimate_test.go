@@ -41,7 +41,11 @@ func TestReplicasAreAwaitedWhileTheirRoundTripGrows(t *testing.T) {
 		expected := skipReasons{distant[0].ID.Slot: slow, distant[1].ID.Slot: slow}
 		s.requireSkipped(expected)
 		s.World.RunFor(roundTrip)
+		// They are awaited again, but the client of the commit may not have asked for the status yet.
+		s.payWithMismatch(account, abortcode.ReplayMismatch, distant...)
 		s.requireSkipped(expected)
+		s.payWithMismatch(account, abortcode.ReplayMismatch, distant...)
+		s.payWithMismatch(account, abortcode.ReplayMismatch, distant...)
 		s.requireDissentRefuses(account, distant)
 	})
 }
