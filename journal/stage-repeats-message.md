@@ -10,6 +10,8 @@
 rejected: it can have a million entries, and its owner does not know their IDs. The last consumer used to take over the message's record, so its abort would have returned a message
 whose holds had been dropped. Such a record now stays.
 
+An independent check found that a move undid this: it attached the waiting hold, and answered it, before the inherited one. Moves now transfer the waiters last.
+
 **Cost.** A commit copies one hold per such message, and their owners take part in the next commit. A stage that committed before the upgrade has left no hold.
 
-**Tests.** `TestStagesActAsOneTransaction`, `TestReturnedMessageDoesNotReachALaterStageOfItsConsumer`.
+**Tests.** `TestStagesActAsOneTransaction`, `TestMoveGivesNoStageTheMessageOfAnEarlierOne`, `TestReturnedMessageDoesNotReachALaterStageOfItsConsumer`.

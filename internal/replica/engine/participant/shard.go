@@ -38,7 +38,7 @@ func (s *State) IsSettled(p *holds.Participation, filter holds.ShardFilter) bool
 // leaves this group, and its other holds become those of that reference.
 func (s *State) RemoveShardHolds(p *holds.Participation, shards *keyspace.ShardSet, successor core.Reference) {
 	filter := holds.ShardFilter{IncludesShard: func(shard int) bool { return !shards.Contains(shard) }, IncludesTransaction: successor == 0}
-	for _, h := range slices.Clone(p.Holds) {
+	for _, h := range sortWaitersLast(p.Holds, isWaitingHold) {
 		switch part, remains := filter.SelectPart(h); {
 		case !remains:
 			s.detachHold(p, h)
@@ -49,6 +49,15 @@ func (s *State) RemoveShardHolds(p *holds.Participation, shards *keyspace.ShardS
 		}
 	}
 }
+
+// sortWaitersLast returns a copy of list in the order of a transfer. A waiter may be answered as soon as it is attached, and
+// must not get a message that its transaction already holds or has consumed.
+func sortWaitersLast[Hold any](list []Hold, isWaiting func(Hold) bool) []Hold {
+	isSettled := func(h Hold) bool { return !isWaiting(h) }
+	return append(slices.DeleteFunc(slices.Clone(list), isWaiting), slices.DeleteFunc(slices.Clone(list), isSettled)...)
+}
+
+func isWaitingHold(h *holds.Hold) bool { return h.Position != 0 }
 
 // detachHold removes the settled hold h and the rows that are derived from it.
 func (s *State) detachHold(p *holds.Participation, h *holds.Hold) {
@@ -92,7 +101,7 @@ func (s *State) transferHold(p *holds.Participation, h *holds.Hold, successor *h
 func (s *State) TransferParticipation(transaction core.Reference, getSuccessor func() *holds.Participation) {
 	if p := s.holds.ModifyParticipation(transaction); p != nil {
 		s.holds.FlushDeferredAnswers(transaction)
-		for _, h := range slices.Clone(p.Holds) {
+		for _, h := range sortWaitersLast(p.Holds, isWaitingHold) {
 			s.transferHold(p, h, getSuccessor(), *h)
 		}
 		s.holds.DeleteParticipation(p)
@@ -101,7 +110,7 @@ func (s *State) TransferParticipation(transaction core.Reference, getSuccessor f
 
 // AdoptHolds adds holds from another group to p. Their times and sequences are this group's.
 func (s *State) AdoptHolds(p *holds.Participation, rows []*exportpb.Hold) {
-	for _, row := range rows {
+	for _, row := range sortWaitersLast(rows, func(row *exportpb.Hold) bool { return row.Position != 0 }) {
 		if own := p.FindHold(row.Operation); own != nil && own.ID != progress.ConsumedMessageID && !s.mergeWaits(p, own, row) {
 			continue
 		}

@@ -23,7 +23,7 @@ var (
 	notices = reprise.NewTopic[notice]("notices")
 
 	stagePrograms = []reprise.Program{
-		reprise.NewProgram("collect", collect), reprise.NewProgram("poll", poll), reprise.NewProgram("clear-customs", clearCustoms),
+		reprise.NewProgram("collect", collect), reprise.NewProgram("receive-twice", receiveTwice), reprise.NewProgram("poll", poll), reprise.NewProgram("clear-customs", clearCustoms),
 		reprise.NewProgram("subscribe", subscribe), reprise.NewProgram("watch", watch),
 	}
 )
@@ -34,6 +34,15 @@ func collect(tx *reprise.Tx, key string) (int, error) {
 		return tx.GetStage() - 1, nil
 	}
 	return 0, tx.Continue("collect", key)
+}
+
+// receiveTwice waits for a proof in each of two stages, and returns the ID of the second.
+func receiveTwice(tx *reprise.Tx, key string) (string, error) {
+	message := proofs.Key(key).Receive(tx)
+	if tx.GetStage() == 1 {
+		return "", tx.Continue("receive-twice", key)
+	}
+	return message.ID, nil
 }
 
 // poll never waits, and never ends.
