@@ -7,6 +7,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 ### Format 6
 
+- [The fixes that came with format 6: cost, checks and what remains](fixes-of-format-6.md)
 - [Opening the data of the fourth release](format-version-6.md)
 - [Three old disks, a restored virtual machine, and a false vouch](old-disks-beyond-the-limit.md)
 - [Repeated runs of the tests with real processes](repeated-test-runs.md)
@@ -449,6 +450,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A healthy replica was skipped because its round trip was old or unknown](replica-skipped-for-old-round-trip.md)
 - [Load alone made the leader skip replicas](replicas-skipped-under-load.md)
 - [Programs got truncated replies, other requests' replies, and false timeouts](reply-attribution.md)
+- [The stricter checks of replies prevented migrations](reply-checks-prevented-migration.md)
 - [reprisetest crashed on a goroutine that is locked to its thread](reprisetest-locked-thread.md)
 - [Fetch sent another amount than the program passed](request-encoding.md)
 - [A reservation's result depended on the holder's home](reservation-and-undecided-holder.md)
