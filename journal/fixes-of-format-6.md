@@ -44,11 +44,11 @@ The README lists the effects. These have a test that is expected to fail:
 
 - `RepeatCancellation` takes new cuts after a conversion or a move, so a later message counts as earlier. The rows have the times of both, which an import could compare.
 - A follow-up's first step could wait for the archive like the report of its parent's abort.
+- No scan of a migration sees a follow-up that begins and ends between two chunks. A count of the old deployment's open transactions would.
 - The slots of a crashed leader's requests could be freed once its connections are known to be closed.
 
 These have no test yet:
 
-- No scan of a migration sees a follow-up that begins and ends between two chunks. A count of the old deployment's open transactions would.
 - [Streams beyond GOAWAY](streams-beyond-goaway.md).
 - `tx describe` ignores the steps that a full outbox blocks.
 - The bridge could parse the topology without the archive's witness.
