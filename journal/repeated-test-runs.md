@@ -16,6 +16,7 @@ kept at a load average of 60 to 540. One run of `tests/endtoend` had its data in
 | `tests/manual` | 1 | 1 |
 
 Six of the nine rows miss the intended five runs, for lack of CPU. Runs that were stopped are not counted; none had a failure.
+With nearly all of the day's changes, `tests/endtoend` then passed six more runs of six, and `tests/bankcheck`, `tests/clients` and `tests/compatibility` their fifth.
 
 | Failure | Cause | State |
 |---|---|---|
