@@ -272,6 +272,8 @@ type Entry struct {
 	ReplayRequests []uint64 `protobuf:"varint,16,rep,packed,name=replay_requests,json=replayRequests,proto3" json:"replay_requests,omitempty"`
 	// How many due timers fire, and how many control tasks take a turn.
 	ControlAllowance uint32 `protobuf:"varint,17,opt,name=control_allowance,json=controlAllowance,proto3" json:"control_allowance,omitempty"`
+	// The transactions, in ascending order, whose deadline timers do not fire in this entry.
+	DeferredDeadlines []uint64 `protobuf:"varint,38,rep,packed,name=deferred_deadlines,json=deferredDeadlines,proto3" json:"deferred_deadlines,omitempty"`
 	// How many turns the tasks of the backlog take, plus how many waiters they visit.
 	BacklogAllowance uint32 `protobuf:"varint,18,opt,name=backlog_allowance,json=backlogAllowance,proto3" json:"backlog_allowance,omitempty"`
 	// The sequences of the buffered messages that an operator deletes.
@@ -531,6 +533,13 @@ func (x *Entry) GetControlAllowance() uint32 {
 		return x.ControlAllowance
 	}
 	return 0
+}
+
+func (x *Entry) GetDeferredDeadlines() []uint64 {
+	if x != nil {
+		return x.DeferredDeadlines
+	}
+	return nil
 }
 
 func (x *Entry) GetBacklogAllowance() uint32 {
@@ -2366,7 +2375,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x92\x14\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xc1\x14\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2399,7 +2408,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\ffetch_claims\x18\x0e \x03(\v2\x1d.reprise.engine.v1.FetchClaimR\vfetchClaims\x129\n" +
 	"\tdecisions\x18\x0f \x03(\v2\x1b.reprise.engine.v1.DecisionR\tdecisions\x12'\n" +
 	"\x0freplay_requests\x18\x10 \x03(\x04R\x0ereplayRequests\x12+\n" +
-	"\x11control_allowance\x18\x11 \x01(\rR\x10controlAllowance\x12+\n" +
+	"\x11control_allowance\x18\x11 \x01(\rR\x10controlAllowance\x12-\n" +
+	"\x12deferred_deadlines\x18& \x03(\x04R\x11deferredDeadlines\x12+\n" +
 	"\x11backlog_allowance\x18\x12 \x01(\rR\x10backlogAllowance\x12+\n" +
 	"\x11message_deletions\x18Z \x03(\x04R\x10messageDeletions\x12\x14\n" +
 	"\x05audit\x18\x13 \x01(\bR\x05audit\x12\x1f\n" +

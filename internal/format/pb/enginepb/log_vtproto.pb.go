@@ -242,6 +242,28 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.DeferredDeadlines) > 0 {
+		var pksize6 int
+		for _, num := range m.DeferredDeadlines {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num := range m.DeferredDeadlines {
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.ArchiveCutTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveCutTime))
 		i--
@@ -428,22 +450,22 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x88
 	}
 	if len(m.ReplayRequests) > 0 {
-		var pksize6 int
+		var pksize8 int
 		for _, num := range m.ReplayRequests {
-			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize6
-		j5 := i
+		i -= pksize8
+		j7 := i
 		for _, num := range m.ReplayRequests {
 			for num >= 1<<7 {
-				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j5++
+				j7++
 			}
-			dAtA[j5] = uint8(num)
-			j5++
+			dAtA[j7] = uint8(num)
+			j7++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -531,22 +553,22 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.ResolvedScheduledStarts) > 0 {
-		var pksize8 int
+		var pksize10 int
 		for _, num := range m.ResolvedScheduledStarts {
-			pksize8 += protohelpers.SizeOfVarint(uint64(num))
+			pksize10 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize8
-		j7 := i
+		i -= pksize10
+		j9 := i
 		for _, num := range m.ResolvedScheduledStarts {
 			for num >= 1<<7 {
-				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j9] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j7++
+				j9++
 			}
-			dAtA[j7] = uint8(num)
-			j7++
+			dAtA[j9] = uint8(num)
+			j9++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
 		dAtA[i] = 0x42
 	}
@@ -2227,23 +2249,24 @@ func (m *Entry) ResetVT() {
 			mm.Reset()
 		}
 		f18 := m.DeadlineChanges[:0]
-		f19 := m.BarrierGroups[:0]
-		f20 := m.Terminations[:0]
-		f21 := m.CancellationSubjects[:0]
-		f22 := m.TerminationSubjects[:0]
-		f23 := m.MessageDeletions[:0]
+		f19 := m.DeferredDeadlines[:0]
+		f20 := m.BarrierGroups[:0]
+		f21 := m.Terminations[:0]
+		f22 := m.CancellationSubjects[:0]
+		f23 := m.TerminationSubjects[:0]
+		f24 := m.MessageDeletions[:0]
 		for _, mm := range m.FetchResolutions {
 			mm.Reset()
 		}
-		f24 := m.FetchResolutions[:0]
+		f25 := m.FetchResolutions[:0]
 		for _, mm := range m.DeadlockVictims {
 			mm.Reset()
 		}
-		f25 := m.DeadlockVictims[:0]
+		f26 := m.DeadlockVictims[:0]
 		for _, mm := range m.HandoverUpdates {
 			mm.Reset()
 		}
-		f26 := m.HandoverUpdates[:0]
+		f27 := m.HandoverUpdates[:0]
 		m.Reset()
 		m.DeploymentChanges = f0
 		m.Acknowledgments = f1
@@ -2264,14 +2287,15 @@ func (m *Entry) ResetVT() {
 		m.AuditedIds = f16
 		m.Migrations = f17
 		m.DeadlineChanges = f18
-		m.BarrierGroups = f19
-		m.Terminations = f20
-		m.CancellationSubjects = f21
-		m.TerminationSubjects = f22
-		m.MessageDeletions = f23
-		m.FetchResolutions = f24
-		m.DeadlockVictims = f25
-		m.HandoverUpdates = f26
+		m.DeferredDeadlines = f19
+		m.BarrierGroups = f20
+		m.Terminations = f21
+		m.CancellationSubjects = f22
+		m.TerminationSubjects = f23
+		m.MessageDeletions = f24
+		m.FetchResolutions = f25
+		m.DeadlockVictims = f26
+		m.HandoverUpdates = f27
 	}
 }
 func (m *Entry) ReturnToVTPool() {
@@ -2448,6 +2472,13 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.ArchiveCutTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveCutTime))
+	}
+	if len(m.DeferredDeadlines) > 0 {
+		l = 0
+		for _, e := range m.DeferredDeadlines {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.LatestTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestTime))
@@ -4343,6 +4374,82 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 38:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.DeferredDeadlines = append(m.DeferredDeadlines, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.DeferredDeadlines) == 0 && cap(m.DeferredDeadlines) < elementCount {
+					m.DeferredDeadlines = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.DeferredDeadlines = append(m.DeferredDeadlines, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredDeadlines", wireType)
 			}
 		case 40:
 			if wireType != 0 {
@@ -9896,6 +10003,82 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 38:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.DeferredDeadlines = append(m.DeferredDeadlines, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.DeferredDeadlines) == 0 && cap(m.DeferredDeadlines) < elementCount {
+					m.DeferredDeadlines = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.DeferredDeadlines = append(m.DeferredDeadlines, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredDeadlines", wireType)
 			}
 		case 40:
 			if wireType != 0 {
