@@ -135,7 +135,7 @@ func (x SnapshotReport_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotReport_State.Descriptor instead.
 func (SnapshotReport_State) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{5, 0}
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Envelope is the payload of a message on the consensus channel. One of the last four fields is set.
@@ -254,8 +254,10 @@ type RaftMessage struct {
 	LeaseDuration int64 `protobuf:"varint,17,opt,name=lease_duration,json=leaseDuration,proto3" json:"lease_duration,omitempty"`
 	// In a vote response: for each slot, the nanoseconds for which it may have a lease that depends on the voter.
 	GrantRemainders []int64 `protobuf:"varint,18,rep,packed,name=grant_remainders,json=grantRemainders,proto3" json:"grant_remainders,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In an append or a heartbeat: some of the leader's SnapshotManifest.term_digests.
+	TermDigests   []*TermDigest `protobuf:"bytes,25,rep,name=term_digests,json=termDigests,proto3" json:"term_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -407,6 +409,67 @@ func (x *RaftMessage) GetGrantRemainders() []int64 {
 	return nil
 }
 
+func (x *RaftMessage) GetTermDigests() []*TermDigest {
+	if x != nil {
+		return x.TermDigests
+	}
+	return nil
+}
+
+// TermDigest tells apart two leaders that have had the same term, because a disk went back in time between them.
+type TermDigest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// XXH3-64 of the first committed entry of term that has data.
+	Digest        uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermDigest) Reset() {
+	*x = TermDigest{}
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermDigest) ProtoMessage() {}
+
+func (x *TermDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermDigest.ProtoReflect.Descriptor instead.
+func (*TermDigest) Descriptor() ([]byte, []int) {
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TermDigest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermDigest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -419,7 +482,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[2]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +494,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[2]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +507,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{2}
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -483,7 +546,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[3]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +558,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[3]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +571,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{3}
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -569,7 +632,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[4]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +644,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[4]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +657,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{4}
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProbeReply) GetNonce() uint64 {
@@ -714,7 +777,7 @@ type SnapshotReport struct {
 
 func (x *SnapshotReport) Reset() {
 	*x = SnapshotReport{}
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[5]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +789,7 @@ func (x *SnapshotReport) String() string {
 func (*SnapshotReport) ProtoMessage() {}
 
 func (x *SnapshotReport) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[5]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +802,7 @@ func (x *SnapshotReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReport.ProtoReflect.Descriptor instead.
 func (*SnapshotReport) Descriptor() ([]byte, []int) {
-	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{5}
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotReport) GetRaftId() uint64 {
@@ -778,7 +841,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[6]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +853,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[6]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +866,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{6}
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -852,7 +915,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[7]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +927,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[7]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +940,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{7}
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Identity) GetClusterId() string {
@@ -933,14 +996,16 @@ type SnapshotManifest struct {
 	Directories []string        `protobuf:"bytes,5,rep,name=directories,proto3" json:"directories,omitempty"`
 	Files       []*SnapshotFile `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
 	// The last committed entry of each of the latest terms before term, in ascending order.
-	TermEnds      []*LogPosition `protobuf:"bytes,7,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
+	TermEnds []*LogPosition `protobuf:"bytes,7,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
+	// Those of the latest terms that are known, in ascending order.
+	TermDigests   []*TermDigest `protobuf:"bytes,8,rep,name=term_digests,json=termDigests,proto3" json:"term_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotManifest) Reset() {
 	*x = SnapshotManifest{}
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[8]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1017,7 @@ func (x *SnapshotManifest) String() string {
 func (*SnapshotManifest) ProtoMessage() {}
 
 func (x *SnapshotManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[8]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1030,7 @@ func (x *SnapshotManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotManifest.ProtoReflect.Descriptor instead.
 func (*SnapshotManifest) Descriptor() ([]byte, []int) {
-	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{8}
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotManifest) GetName() string {
@@ -1017,6 +1082,13 @@ func (x *SnapshotManifest) GetTermEnds() []*LogPosition {
 	return nil
 }
 
+func (x *SnapshotManifest) GetTermDigests() []*TermDigest {
+	if x != nil {
+		return x.TermDigests
+	}
+	return nil
+}
+
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1027,7 +1099,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[9]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1111,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[9]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1124,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{9}
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -1081,7 +1153,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[10]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1165,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[10]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1178,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{10}
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotFile) GetPath() string {
@@ -1142,7 +1214,7 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\v2\x1b.reprise.consensus.v1.ProbeR\x05probe\x12A\n" +
 	"\vprobe_reply\x18\x05 \x01(\v2 .reprise.consensus.v1.ProbeReplyR\n" +
 	"probeReply\x12M\n" +
-	"\x0fsnapshot_report\x18\x06 \x01(\v2$.reprise.consensus.v1.SnapshotReportR\x0esnapshotReport\"\xbb\x04\n" +
+	"\x0fsnapshot_report\x18\x06 \x01(\v2$.reprise.consensus.v1.SnapshotReportR\x0esnapshotReport\"\x80\x05\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1162,7 +1234,12 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x12requests_promotion\x18\x0e \x01(\bR\x11requestsPromotion\x12B\n" +
 	"\bsnapshot\x18\x0f \x01(\v2&.reprise.consensus.v1.SnapshotManifestR\bsnapshot\x12%\n" +
 	"\x0elease_duration\x18\x11 \x01(\x03R\rleaseDuration\x12)\n" +
-	"\x10grant_remainders\x18\x12 \x03(\x03R\x0fgrantRemaindersJ\x04\b\x10\x10\x11\"C\n" +
+	"\x10grant_remainders\x18\x12 \x03(\x03R\x0fgrantRemainders\x12C\n" +
+	"\fterm_digests\x18\x19 \x03(\v2 .reprise.consensus.v1.TermDigestR\vtermDigestsJ\x04\b\x10\x10\x11\"8\n" +
+	"\n" +
+	"TermDigest\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"C\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1222,7 +1299,7 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\araft_id\x18\x04 \x01(\x06R\x06raftId\x12\x1b\n" +
 	"\tjoin_term\x18\x05 \x01(\x04R\bjoinTerm\x12\x1f\n" +
 	"\vclaim_index\x18\x06 \x01(\x04R\n" +
-	"claimIndex\"\xae\x02\n" +
+	"claimIndex\"\xf3\x02\n" +
 	"\x10SnapshotManifest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1232,7 +1309,8 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"membership\x12 \n" +
 	"\vdirectories\x18\x05 \x03(\tR\vdirectories\x128\n" +
 	"\x05files\x18\x06 \x03(\v2\".reprise.consensus.v1.SnapshotFileR\x05files\x12>\n" +
-	"\tterm_ends\x18\a \x03(\v2!.reprise.consensus.v1.LogPositionR\btermEnds\"7\n" +
+	"\tterm_ends\x18\a \x03(\v2!.reprise.consensus.v1.LogPositionR\btermEnds\x12C\n" +
+	"\fterm_digests\x18\b \x03(\v2 .reprise.consensus.v1.TermDigestR\vtermDigests\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"R\n" +
@@ -1260,41 +1338,44 @@ func file_reprise_consensus_v1_consensus_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_consensus_v1_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_consensus_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_reprise_consensus_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_reprise_consensus_v1_consensus_proto_goTypes = []any{
 	(DiskState)(0),            // 0: reprise.consensus.v1.DiskState
 	(SnapshotReport_State)(0), // 1: reprise.consensus.v1.SnapshotReport.State
 	(*Envelope)(nil),          // 2: reprise.consensus.v1.Envelope
 	(*RaftMessage)(nil),       // 3: reprise.consensus.v1.RaftMessage
-	(*Entry)(nil),             // 4: reprise.consensus.v1.Entry
-	(*Probe)(nil),             // 5: reprise.consensus.v1.Probe
-	(*ProbeReply)(nil),        // 6: reprise.consensus.v1.ProbeReply
-	(*SnapshotReport)(nil),    // 7: reprise.consensus.v1.SnapshotReport
-	(*Membership)(nil),        // 8: reprise.consensus.v1.Membership
-	(*Identity)(nil),          // 9: reprise.consensus.v1.Identity
-	(*SnapshotManifest)(nil),  // 10: reprise.consensus.v1.SnapshotManifest
-	(*LogPosition)(nil),       // 11: reprise.consensus.v1.LogPosition
-	(*SnapshotFile)(nil),      // 12: reprise.consensus.v1.SnapshotFile
+	(*TermDigest)(nil),        // 4: reprise.consensus.v1.TermDigest
+	(*Entry)(nil),             // 5: reprise.consensus.v1.Entry
+	(*Probe)(nil),             // 6: reprise.consensus.v1.Probe
+	(*ProbeReply)(nil),        // 7: reprise.consensus.v1.ProbeReply
+	(*SnapshotReport)(nil),    // 8: reprise.consensus.v1.SnapshotReport
+	(*Membership)(nil),        // 9: reprise.consensus.v1.Membership
+	(*Identity)(nil),          // 10: reprise.consensus.v1.Identity
+	(*SnapshotManifest)(nil),  // 11: reprise.consensus.v1.SnapshotManifest
+	(*LogPosition)(nil),       // 12: reprise.consensus.v1.LogPosition
+	(*SnapshotFile)(nil),      // 13: reprise.consensus.v1.SnapshotFile
 }
 var file_reprise_consensus_v1_consensus_proto_depIdxs = []int32{
 	3,  // 0: reprise.consensus.v1.Envelope.raft_message:type_name -> reprise.consensus.v1.RaftMessage
-	5,  // 1: reprise.consensus.v1.Envelope.probe:type_name -> reprise.consensus.v1.Probe
-	6,  // 2: reprise.consensus.v1.Envelope.probe_reply:type_name -> reprise.consensus.v1.ProbeReply
-	7,  // 3: reprise.consensus.v1.Envelope.snapshot_report:type_name -> reprise.consensus.v1.SnapshotReport
-	4,  // 4: reprise.consensus.v1.RaftMessage.entries:type_name -> reprise.consensus.v1.Entry
-	10, // 5: reprise.consensus.v1.RaftMessage.snapshot:type_name -> reprise.consensus.v1.SnapshotManifest
-	0,  // 6: reprise.consensus.v1.Probe.disk_state:type_name -> reprise.consensus.v1.DiskState
-	0,  // 7: reprise.consensus.v1.ProbeReply.disk_state:type_name -> reprise.consensus.v1.DiskState
-	8,  // 8: reprise.consensus.v1.ProbeReply.membership:type_name -> reprise.consensus.v1.Membership
-	1,  // 9: reprise.consensus.v1.SnapshotReport.state:type_name -> reprise.consensus.v1.SnapshotReport.State
-	8,  // 10: reprise.consensus.v1.SnapshotManifest.membership:type_name -> reprise.consensus.v1.Membership
-	12, // 11: reprise.consensus.v1.SnapshotManifest.files:type_name -> reprise.consensus.v1.SnapshotFile
-	11, // 12: reprise.consensus.v1.SnapshotManifest.term_ends:type_name -> reprise.consensus.v1.LogPosition
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 1: reprise.consensus.v1.Envelope.probe:type_name -> reprise.consensus.v1.Probe
+	7,  // 2: reprise.consensus.v1.Envelope.probe_reply:type_name -> reprise.consensus.v1.ProbeReply
+	8,  // 3: reprise.consensus.v1.Envelope.snapshot_report:type_name -> reprise.consensus.v1.SnapshotReport
+	5,  // 4: reprise.consensus.v1.RaftMessage.entries:type_name -> reprise.consensus.v1.Entry
+	11, // 5: reprise.consensus.v1.RaftMessage.snapshot:type_name -> reprise.consensus.v1.SnapshotManifest
+	4,  // 6: reprise.consensus.v1.RaftMessage.term_digests:type_name -> reprise.consensus.v1.TermDigest
+	0,  // 7: reprise.consensus.v1.Probe.disk_state:type_name -> reprise.consensus.v1.DiskState
+	0,  // 8: reprise.consensus.v1.ProbeReply.disk_state:type_name -> reprise.consensus.v1.DiskState
+	9,  // 9: reprise.consensus.v1.ProbeReply.membership:type_name -> reprise.consensus.v1.Membership
+	1,  // 10: reprise.consensus.v1.SnapshotReport.state:type_name -> reprise.consensus.v1.SnapshotReport.State
+	9,  // 11: reprise.consensus.v1.SnapshotManifest.membership:type_name -> reprise.consensus.v1.Membership
+	13, // 12: reprise.consensus.v1.SnapshotManifest.files:type_name -> reprise.consensus.v1.SnapshotFile
+	12, // 13: reprise.consensus.v1.SnapshotManifest.term_ends:type_name -> reprise.consensus.v1.LogPosition
+	4,  // 14: reprise.consensus.v1.SnapshotManifest.term_digests:type_name -> reprise.consensus.v1.TermDigest
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_reprise_consensus_v1_consensus_proto_init() }
@@ -1308,7 +1389,7 @@ func file_reprise_consensus_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_consensus_v1_consensus_proto_rawDesc), len(file_reprise_consensus_v1_consensus_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
