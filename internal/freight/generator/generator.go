@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -161,7 +162,7 @@ func (g *generator) generateLoadPhase() (steadyAt trace.Time, err error) {
 		burstOffset = g.Duration / 2
 	}
 	burstAt := steadyAt + trace.Time(burstOffset.Milliseconds())*trace.Millisecond
-	wakeVoyage := g.Prefix + "v-wake"
+	wakeVoyage := fmt.Sprintf("%sv-wake-%d", g.Prefix, g.serial) // The arrival of an earlier trace is still retained.
 	for index := range count {
 		if err := g.advanceTo(getOffset(index, rate)); err != nil {
 			return 0, err

@@ -119,6 +119,24 @@ func TestSequenceInheritsSuspendedContractsAndBalances(t *testing.T) {
 	}
 }
 
+func TestTracesOfASequenceWakeDifferentVoyages(t *testing.T) {
+	options := NewOptions()
+	options.Duration, options.Suspended, options.Shippers, options.Carriers, options.WakeCount = time.Second, 0, 50, 20, 10
+	var sequence Sequence
+	traceIndexes := map[string]int{}
+	for traceIndex := range 2 {
+		testkit.RequireNoError(t, sequence.NewSource(options)(func(event *trace.Event) error {
+			if earlier, exists := traceIndexes[event.Voyage]; exists && earlier != traceIndex {
+				t.Fatalf("traces %d and %d both use voyage %q, whose arrival the cluster retains", earlier, traceIndex, event.Voyage)
+			}
+			if event.Operation == trace.OperationArrival {
+				traceIndexes[event.Voyage] = traceIndex
+			}
+			return nil
+		}))
+	}
+}
+
 // BenchmarkSteadyContract includes the accounts and the load, so it needs a large -benchtime such as 10000000x.
 func BenchmarkSteadyContract(b *testing.B) {
 	options := NewOptions()
