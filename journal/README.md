@@ -8,6 +8,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 ### Format 6
 
 - [The fixes that came with format 6: cost, checks and what remains](fixes-of-format-6.md)
+- [Where the time goes at full size](time-at-full-size.md)
 - [Opening the data of the fourth release](format-version-6.md)
 - [Three old disks, a restored virtual machine, and a false vouch](old-disks-beyond-the-limit.md)
 - [Repeated runs of the tests with real processes](repeated-test-runs.md)
@@ -556,6 +557,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A waiting cancellation blocked the resumption of timers](waiting-cancellation-blocks-restore-resume.md)
 - [Watches lost their cursor, and waits hid or ignored a change of token](waits-and-watches.md)
 - [A restore ran out the timeouts of waits that it had delayed](waits-during-a-restore.md)
+- [A second trial with `--wake` failed its check](wake-up-in-a-second-trial.md)
 - [A watch printed no cursor while a group was unavailable](watch-with-unavailable-group.md)
 - [Fault tests that had become weaker](weakened-fault-tests.md)
 - [Stored cursors of 0 skipped a retired group](zero-cursors-skipped-retired-group.md)

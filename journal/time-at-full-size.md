@@ -6,3 +6,60 @@
 2. Which machines are last, and why?
 3. Do this round's changes shorten those phases on a real network? Twelve groups at the same rate per group answer that, and 48 confirm it.
 4. At which rate does the cluster fail, and at which component?
+
+## Method
+
+48 groups on 240 shared virtual machines with four cores, three feeds and one player with eight. Traffic passes tunnels that use the machines' cores, and a round trip takes at least 2 ms.
+`freight bench --cluster` played the standard profile with default settings and no TLS. A script sampled `/proc` and the metrics of every machine each 5 s.
+A temporary patch timed one contract in 32 at each hop on its home leader. Triples are the median machine, the one at 90%, and the last.
+
+## Before the changes, at ba00a250
+
+Two trials of 25 s at 30,000/s with 3 million suspended. Every answer was right, and all five replicas attested 90.7% and 91.5% of the commits. The tables show the first trial.
+
+| | Typical | Slowest 1% | Limit |
+|---|---|---|---|
+| Proof to commit, at the player | 82 and 81 ms | 258 and 245 ms | 22 ms |
+| Read | 176 and 172 ms | 451 and 406 ms | 8 ms |
+
+The contract's limit is the earlier probe's estimate: 7 round trips of 2 ms, 4 fsyncs of 0.7 ms, and the feed's 5 ms. A read's is 4 round trips: the client's, two to the owners, and the proof of their leadership.
+
+| Phase, ms | Waits for | Limit | Typical | p99 | Mean in the slowest 1% | Typical, by leader |
+|---|---|---|---|---|---|---|
+| Admission | The look-up and a worker | 0 | 0.9 | 13 | 13 | |
+| The proof's entry | The batch interval, a majority's fsync, `Apply` | 2.7 | 5.4 | 28 | 44 | 5.2 / 8.9 / 36 |
+| Attestation of the fetch | One follower's replay, a free slot | 0 | 2.3 | 23 | 12 | 2.2 / 3.3 / 5.5 |
+| Fetch | The feed | 7 | 10.2 | 56 | 59 | 10.7 / 17.7 / 33 |
+| The reply's entry | As the proof's | 2.7 | 6.2 | 30 | 40 | 6.3 / 10.6 / 36 |
+| Its confirmation | The followers' hashes, and the next entry | 0 | 3.9 | 18 | 22 | 3.8 / 5.2 / 17 |
+| **Prepare and decision** | An entry and a confirmation in each of two groups, then an entry at home | 7.4 | **24.6** | 94 | 93 | 24 / 29 / 57 |
+| Confirmation of the outcome | As above | 0 | 4.0 | 19 | 18 | 4.0 / 5.8 / 15 |
+| On the home leader | | 20 | 63 | 216 | 300 | 64 / 89 / 254 |
+| Client, server and outcome stream, as a difference of medians | The player's batches and its machine | 2 | 19 | | | |
+
+The attestations run beside the prepare. A majority's take 2.6 ms, and the wait for the others 5.6 ms, with a p99 of 53 ms.
+
+| Cores | Leaders, of 4 | Followers, of 4 | Feeds, of 8 | Player, of 8 |
+|---|---|---|---|---|
+| Computing: user mode, with workers | 0.69 | 0.28 | 0.39 | 2.70 |
+| System calls | 0.38 | 0.20 | 0.34 | 0.65 |
+| Sending: the tunnel's process and the remaining kernel time | 1.05 | 0.43 | 0.94 | 1.34 |
+| Waiting for the disk | 0.11 | 0.21 | 0 | 0 |
+| Withheld by the host | 0.06 / 0.28 / 1.14 | 0.64 / 1.68 / 2.37 | 1.9; worst 3.0 | 1.05 |
+| Idle, which is waiting for the phases above | 1.51 | 2.17 | 4.08 | 2.15 |
+| Threads that are runnable and have no core | 1.06 | 0.14 | 0.20 | |
+| TCP segments sent per second, with the tunnel's | 40,000 | 6,200 | 28,000 | 110,000 |
+
+Those are medians of the machines that kept their role, and do not add up. The 26 leaders among them are the ones that had no reason to hand over.
+
+- **The machines mostly wait, for seven entries in series.** Each costs 4-6 ms against 2.7, and the prepare waits for the slower of two groups.
+- **A leader's load is packets.** It logs 594 entries/s and gets 590 calls/s for 625 contracts/s. At 120,000/s it uses only 0.2 cores more.
+- **The last ones are slower machines.** The slowest leader lost 2.0 cores and took 29 ms per entry, beside two followers that lost 0.2. Leadership moved 215 times in 3.5 minutes.
+  In the slowest 1%, every phase that passes a leader or the feed is four to eight times longer.
+
+| Other loads, one trial each | Result |
+|---|---|
+| 60,000/s | p50 91 ms, p99 195 ms |
+| One arrival wakes 80,000 at 30,000/s | 1.07 s; p99 of the others 562 ms |
+| 120,000/s for 10 s | 93,000/s settle, at a p99 of 7.4 s. One feed lost 4.6 cores and took 90 ms, at which a group's 85 slots of `max_concurrency` allow 950 requests/s. |
+| 200,000/s for 10 s | The one player sends only 115,000/s. The home leaders take 105 ms, with a p99 of 521 ms. A time limit ended its check. |
