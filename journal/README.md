@@ -561,3 +561,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A watch printed no cursor while a group was unavailable](watch-with-unavailable-group.md)
 - [Fault tests that had become weaker](weakened-fault-tests.md)
 - [Stored cursors of 0 skipped a retired group](zero-cursors-skipped-retired-group.md)
+- [A leader's crash took a healthy follower out of its group](follower-reloads-after-failover.md)

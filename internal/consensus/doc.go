@@ -101,8 +101,8 @@
 // node does not start an election when it resumes. A follower does not campaign once one of its stages has hung for 0.9 s.
 // A leader then hands over after 1.8 s to a peer that can lead, or after 27 s to any voter.
 //
-// In 2,400 simulated power cuts and partitions of a leader, the next commit came after 0.92 s at the median, 1.12 s at p99
-// and 1.50 s at most. That is virtual time, with up to 1 ms per message and usually up to 1 ms per disk write: go test
+// In 2,400 simulated power cuts and partitions of a leader, the next commit came after 0.97 s at the median, 1.22 s at p99
+// and 1.72 s at most. That is virtual time, with up to 1 ms per message and usually up to 1 ms per disk write: go test
 // ./internal/consensus -run FailoverTime -scripted-seeds 60 -v.
 //
 // The safety argument is at the top of internal/consensus/recovery.go and claim.go. To run random fault schedules: go test

@@ -31,6 +31,8 @@ type electionState struct {
 	isExpedited bool
 	// hasKnownLeader is false from the start of the process until its first leader.
 	hasKnownLeader bool
+	// lastLeaderSlot is platform.NoSlot until then.
+	lastLeaderSlot int
 	// hasTimedOut means that Raft was stopped only to learn a commit index, after a whole election timeout.
 	hasTimedOut bool
 	// candidateNonce is that of the vote request that raft has handled last.
@@ -70,7 +72,7 @@ func (n *Node) restartElectionTimer() {
 	}
 	if n.softState.Lead != raft.None {
 		e.leaderlessTicks, e.failureCount, e.hasKnownLeader = 0, 0, true
-		n.failover = failoverState{}
+		n.failover, e.lastLeaderSlot = failoverState{}, getSlot(n.softState.Lead)
 	}
 }
 
@@ -152,7 +154,7 @@ func (n *Node) tickElection() {
 	n.callRaft(func(r *raft.RawNode) {
 		_ = r.ForgetLeader()
 		if n.shouldCampaign() {
-			_ = r.Campaign()
+			n.startCampaign(r)
 		}
 	})
 	e.elapsedTicks = 0

@@ -42,6 +42,8 @@ func (c *Client) ReportUnreachable(peer platform.NodeID) {
 	if peer.Group != n.config.Self.Group || n.raft == nil {
 		return
 	}
+	n.peers[peer.Slot].isUnreachable = true
+	defer n.releasePreVotes()
 	status, f := n.raft.BasicStatus(), &n.failover
 	switch {
 	case status.Lead != raft.None && getSlot(status.Lead) == peer.Slot:
@@ -69,7 +71,7 @@ func (n *Node) campaignAfterFailure() {
 		hasTurn := status.GetTerm() == f.leaderTerm ||
 			f.isRepeated && (status.GetVote() == raft.None || f.isUnreachable[getSlot(status.GetVote())])
 		if hasTurn && (!f.hasYielded || status.GetTerm() != f.term) && status.Lead == raft.None && n.shouldCampaign() {
-			_ = r.Campaign()
+			n.startCampaign(r)
 		}
 	})
 }
@@ -96,6 +98,11 @@ func (n *Node) yieldToEarlierRank(slot int, request *consensuspb.RaftMessage) {
 		f.hasYielded = true
 		n.election.timeoutTicks += n.electionTicks
 	}
+}
+
+// ignoresGrant reports whether response is a pre-vote for a node that has yielded.
+func (f *failoverState) ignoresGrant(response *consensuspb.RaftMessage) bool {
+	return f.hasYielded && response.Term == f.term+1 && !response.Reject
 }
 
 // endYield is called at each election timeout. A node yields once, because the other candidate may reach no majority.

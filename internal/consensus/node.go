@@ -72,6 +72,7 @@ type Node struct {
 	rebuild    rebuildState
 	election   electionState
 	failover   failoverState
+	preVotes   preVoteTally
 	reads      readQueue
 	lease      leaseState
 	snapshots  snapshotState
@@ -98,6 +99,7 @@ func newNode(config Config, state *durableState, receive func(delivery)) *Node {
 		logger:        config.Logger,
 		groupDigest:   xxh3.Hash(fmt.Appendf(nil, "%q %d", config.ClusterID, config.Self.Group)),
 		electionTicks: config.countTicks(config.ElectionTimeout),
+		election:      electionState{lastLeaderSlot: platform.NoSlot},
 		identity:      state.identity,
 		diskState:     state.diskState,
 		log:           state.log,
@@ -224,7 +226,7 @@ func (n *Node) updateRaftState(ready *raft.Ready) {
 func (n *Node) handleLeaderChange() {
 	n.replaceLease()
 	n.replaceProposalGate()
-	n.election.isTransferring = false
+	n.election.isTransferring, n.preVotes = false, preVoteTally{}
 	n.snapshots.outgoing = nil
 	n.changeTerm = 0
 	n.restartProbes()

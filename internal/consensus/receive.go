@@ -84,7 +84,7 @@ func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {
 			n.yieldToEarlierRank(slot, message)
 		}
 	case raftpb.MsgPreVoteResp:
-		if n.failover.hasYielded && message.Term == n.failover.term+1 && !message.Reject {
+		if n.failover.ignoresGrant(message) || n.recordPreVoteResponse(slot, message) {
 			return
 		}
 	case raftpb.MsgVoteResp:

@@ -26,6 +26,8 @@ type peerState struct {
 	probeTick    int
 
 	hasSentInvalidMessage bool
+	// isUnreachable is set from a call of Client.ReportUnreachable until the next Raft message.
+	isUnreachable bool
 }
 
 func (p *peerState) recordMessage(message *consensuspb.RaftMessage, tickCount int) {
@@ -33,7 +35,7 @@ func (p *peerState) recordMessage(message *consensuspb.RaftMessage, tickCount in
 		p.raftID, p.firstTick = message.From, tickCount
 	}
 	p.messageTick, p.canLead, p.requestsPromotion = tickCount, message.CanLead, message.RequestsPromotion
-	p.isRecovering, p.joinID = false, raft.None
+	p.isRecovering, p.joinID, p.isUnreachable = false, raft.None, false
 }
 
 func (p *peerState) recordProbe(slot int, probe *consensuspb.Probe, tickCount int) {

@@ -49,12 +49,12 @@ func (n *node) runInstances(ctx context.Context) error {
 		}
 		n.metrics.CountReplicaRestart()
 		n.lastFailure.Store(&err)
-		level := slog.LevelError
+		level, delay := slog.LevelError, restartDelay
 		if errors.Is(err, consensus.ErrAppliedEntryReplaced) { // An ordinary result of a partition.
-			level = slog.LevelWarn
+			level, delay = slog.LevelWarn, 0
 		}
 		n.config.Logger.Log(ctx, level, "restarting the replica", "cause", err)
-		if !contexttime.Sleep(ctx, restartDelay) {
+		if !contexttime.Sleep(ctx, delay) {
 			return nil
 		}
 	}

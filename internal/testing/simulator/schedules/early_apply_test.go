@@ -2,12 +2,14 @@ package schedules
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
@@ -35,6 +37,32 @@ func TestFollowerDiscardsAnEntryThatItHasAppliedAndThatNeverCommits(t *testing.T
 			s.requireOutcome(id, expectedCode)
 			s.require(leader.GetStartCount() == 1, "the former leader has restarted with %v", leader.GetLastError())
 		})
+	}
+}
+
+// A follower that reloads its state counts as down, so one further failure would stop the group until it is back.
+func TestReachableFollowerKeepsTheEntriesThatOnlyItHasApplied(t *testing.T) {
+	faults := map[string]func(*scenario, *simulator.Node){
+		"crash":     func(_ *scenario, leader *simulator.Node) { stopNodes(leader) },
+		"partition": func(s *scenario, leader *simulator.Node) { s.World.Isolate(leader.ID) },
+	}
+	for name, injectFault := range faults {
+		for followerIndex := range platform.GroupSize - 1 {
+			runSchedule(t, fmt.Sprint(name, " ", followerIndex), simulator.Options{}, func(s *scenario) {
+				leader := s.waitForSettledLeader()
+				followers := s.listPeers(leader)
+				follower := followers[followerIndex]
+				for _, other := range followers {
+					s.World.SetLinkBlocked(leader.ID, other.ID, other != follower)
+				}
+				s.submitOnce(leader, &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{newStart(s.newName("uncommitted", 0), 0)}})
+				s.World.RunFor(20 * time.Millisecond)
+				injectFault(s, leader)
+				s.waitForSuccessor(leader)
+				s.commitTransactions(0, 1)
+				s.require(follower.GetStartCount() == 1, "node %v has restarted with %v", follower.ID, follower.GetLastError())
+			})
+		}
 	}
 }
 
