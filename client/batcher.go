@@ -22,6 +22,10 @@ const (
 	maxBatchBytes      = min(2<<20, limits.MaxRequestBytes)
 	// sweepInterval is the period at which the contexts of unfinished writes are checked.
 	sweepInterval = 50 * time.Millisecond
+	// A batch of starts waits for up to startDelayPerGroup for each group of the cluster, within routing.MaxBatchDelay and
+	// maxStartDelay. So the client's rate of calls does not grow with the cluster (journal/calls-to-many-groups.md).
+	startDelayPerGroup = 160 * time.Microsecond
+	maxStartDelay      = 10 * time.Millisecond
 )
 
 // groupBatchers has a batcher for each class of writes. An overloaded group refuses starts and needs the others to
@@ -277,9 +281,17 @@ func (b *batcher) countSendableLocked(queue *scopeQueue) int {
 	return min(len(queue.writes), queue.window.getFreeCount(), b.classWindow.getFreeCount())
 }
 
-// isBatchReadyLocked reports whether a batch of queue leaves before routing.MaxBatchDelay.
+// isBatchReadyLocked reports whether a batch of queue leaves before getMaxDelay.
 func (b *batcher) isBatchReadyLocked(queue *scopeQueue) bool {
 	return routing.IsBatchReady(b.countSendableLocked(queue), queue.window.inFlightCount)
+}
+
+// getMaxDelay returns the time after which a batch that begins with write follows the previous one, even if it is not ready.
+func (b *batcher) getMaxDelay(write *pendingWrite) time.Duration {
+	if write.Kind != request.Start {
+		return routing.MaxBatchDelay
+	}
+	return min(max(time.Duration(b.client.GetGroupCount())*startDelayPerGroup, routing.MaxBatchDelay), maxStartDelay)
 }
 
 // selectNextQueueLocked returns the queue whose batch is due first, or nil if all wait for a write or an answer. Of
@@ -294,7 +306,7 @@ func (b *batcher) selectNextQueueLocked(now time.Time) (next *scopeQueue, sendTi
 		}
 		dueTime := getLatestTime(now, queue.window.resumeTime, b.classWindow.resumeTime, queue.writes[0].retryTime)
 		if !b.isBatchReadyLocked(queue) {
-			dueTime = getLatestTime(dueTime, queue.lastSendTime.Add(routing.MaxBatchDelay))
+			dueTime = getLatestTime(dueTime, queue.lastSendTime.Add(b.getMaxDelay(queue.writes[0])))
 		}
 		if next == nil || dueTime.Before(sendTime) || dueTime.Equal(sendTime) && queue.writes[0].sequence < next.writes[0].sequence {
 			next, sendTime = queue, dueTime

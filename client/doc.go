@@ -24,7 +24,8 @@
 // # Batching
 //
 // A write to an idle group is sent at once. Under load a batch leaves when it has half as many writes as are unanswered,
-// or after 2 ms. Messages, cancellations and each program's starts have separate batches, up to 20 in flight per group.
+// or after 2 ms; starts after up to 10 ms on more than 12 groups.
+// Messages, cancellations and each program's starts have separate batches, up to 20 in flight per group.
 //
 // # Overload
 //

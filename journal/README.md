@@ -136,6 +136,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [One window per refused scope](client-windows.md)
 - [One address is enough](one-address.md)
 - [One relay layer between groups](relay-layer.md)
+- [The client's calls to many groups, and the fetch](calls-to-many-groups.md)
 
 ### Structure
 
