@@ -23,6 +23,8 @@ const (
 	messageDelay = 10 * time.Millisecond
 	// sampleDelay is after the start of a read has reached the groups, and before its completion does.
 	sampleDelay = 2 * messageDelay
+	// homeGroup is the home of each prepared transaction.
+	homeGroup = 7
 )
 
 // accounts[g] is owned by group g, and starts at 100.
@@ -34,22 +36,24 @@ var accounts = [][]byte{
 type fakeGroup struct {
 	server *Server
 	data   *datastore.Store
-	// prepareTimestamp is zero unless a transaction of group 7 is prepared on the account.
-	clock, prepareTimestamp int64
-	hasLeader               bool
-	probeCount              int
-	isQuarantined           bool
+	// prepareTimestamp is zero unless a transaction of homeGroup is prepared on the account.
+	clock, prepareTimestamp, watermark int64
+	hasLeader                          bool
+	probeCount                         int
+	isQuarantined                      bool
 }
 
 func (g *fakeGroup) GetClock() int64                { return g.clock }
 func (g *fakeGroup) GetValue(address []byte) []byte { return slices.Clone(g.data.Get(address)) }
 
-func (g *fakeGroup) FindPrepared(_ []byte, timestamp int64) (int, bool) {
-	return 7, g.prepareTimestamp != 0 && g.prepareTimestamp <= timestamp
+func (g *fakeGroup) FindPrepared(_ []byte, timestamp int64, isAwaited func(int) bool) (int, bool) {
+	return homeGroup, g.prepareTimestamp != 0 && g.prepareTimestamp <= timestamp && isAwaited(homeGroup)
 }
 
+func (g *fakeGroup) GetCommitWatermark(int) int64 { return g.watermark }
+
 func (g *fakeGroup) FindAnyPrepared(timestamp int64) (int, bool) {
-	return g.FindPrepared(nil, timestamp)
+	return g.FindPrepared(nil, timestamp, func(int) bool { return true })
 }
 
 var fakeShardMap = keyspace.NewInitialShardMap(1)
@@ -211,6 +215,31 @@ func TestReadAddsOnlyTheChangesAtOrBelowItsTimestamp(t *testing.T) {
 	f.world.RunFor(time.Second)
 	f.groups[0].commitChange(-5, 20)
 	f.expectSnapshot(20, 95, 100)
+}
+
+func TestReadPassesAPrepareOnceTheWatermarkOfItsHomeHasReachedItsTimestamp(t *testing.T) {
+	f := newFixture(t)
+	g := &f.groups[0]
+	f.startRead(accounts, sampleDelay)
+	g.prepareTransaction()
+	g.watermark = 19
+	f.world.RunFor(time.Second)
+	if f.snapshot != nil {
+		t.Fatalf("the read has ended at %d with the watermark %d", f.snapshot.Timestamp, g.watermark)
+	}
+	g.watermark = 20
+	g.server.HandleApplied(nil)
+	f.expectSnapshot(20, 100, 100)
+}
+
+// The clock of the home may be ahead, so a watermark does not show that the commit was unreported when the read began.
+func TestWatermarkHidesNoCommitThatWasPreparedBeforeTheRead(t *testing.T) {
+	f := newFixture(t)
+	f.groups[0].prepareTransaction()
+	f.groups[0].watermark = 11
+	f.startRead(accounts[:1], time.Second)
+	f.groups[0].commitChange(5, 50)
+	f.expectSnapshot(50, 105)
 }
 
 func TestReadOfOneGroupTakesOneRoundTrip(t *testing.T) {

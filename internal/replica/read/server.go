@@ -37,7 +37,8 @@ type State interface {
 	GetFrozenShards() *keyspace.ShardSet
 	// GetValue returns a copy.
 	GetValue(address []byte) []byte
-	FindPrepared(address []byte, timestamp int64) (home int, exists bool)
+	FindPrepared(address []byte, timestamp int64, isAwaited func(home int) bool) (home int, exists bool)
+	GetCommitWatermark(home int) int64
 	FindAnyPrepared(timestamp int64) (home int, exists bool)
 	IsKeyQuarantined(address []byte) bool
 	FindQuarantinedKey(prefix []byte) []byte
@@ -195,8 +196,12 @@ func (s *Server) continueWait(session *readSession) {
 	if s.waiting.enqueueIfBlocked(session, waitForClock, nil) {
 		return
 	}
+	kind := waitForEarlierCommits
+	if session.phase == readOpening {
+		kind = waitForReportedCommits
+	}
 	for ; session.clearCount < len(session.addresses); session.clearCount++ {
-		if s.waiting.enqueueIfBlocked(session, waitForAddress, session.addresses[session.clearCount]) {
+		if s.waiting.enqueueIfBlocked(session, kind, session.addresses[session.clearCount]) {
 			return
 		}
 	}

@@ -12,9 +12,10 @@ const noGroup = -1
 type waitKind uint8
 
 const (
-	waitForClock        waitKind = iota // The group's clock has reached the timestamp.
-	waitForAddress                      // No transaction is prepared on one address at or below it.
-	waitForAllAddresses                 // No transaction is prepared at or below it.
+	waitForClock           waitKind = iota // The group's clock has reached the timestamp.
+	waitForReportedCommits                 // No transaction is prepared on one address at or below it.
+	waitForEarlierCommits                  // Each such transaction has a home whose watermark has reached the timestamp.
+	waitForAllAddresses                    // No transaction is prepared at or below it.
 )
 
 type waitKey struct {
@@ -44,12 +45,17 @@ func newWaitingSessions(state State) *waitingSessions {
 	return &waitingSessions{state: state, byKey: map[waitKey]*waitQueue{}}
 }
 
-func (w *waitingSessions) findBlocker(kind waitKind, address []byte, timestamp int64) (group int, isBlocked bool) {
-	switch kind {
+func (w *waitingSessions) findBlocker(kind waitKind, address []byte, session *readSession) (group int, isBlocked bool) {
+	switch timestamp := session.timestamp; kind {
 	case waitForClock:
 		return noGroup, w.state.GetClock() < timestamp
-	case waitForAddress:
-		return w.state.FindPrepared(address, timestamp)
+	case waitForReportedCommits:
+		return w.state.FindPrepared(address, timestamp, func(int) bool { return true })
+	case waitForEarlierCommits:
+		isMoving := w.state.GetFrozenShards() != nil // A move can change the home of a transaction.
+		return w.state.FindPrepared(address, timestamp, func(home int) bool {
+			return isMoving || w.state.GetCommitWatermark(home) < timestamp
+		})
 	default:
 		return w.state.FindAnyPrepared(timestamp)
 	}
@@ -57,7 +63,7 @@ func (w *waitingSessions) findBlocker(kind waitKind, address []byte, timestamp i
 
 // enqueueIfBlocked reports whether the condition does not hold for the session's timestamp, and then adds the session.
 func (w *waitingSessions) enqueueIfBlocked(session *readSession, kind waitKind, address []byte) bool {
-	group, isBlocked := w.findBlocker(kind, address, session.timestamp)
+	group, isBlocked := w.findBlocker(kind, address, session)
 	if !isBlocked {
 		return false
 	}
@@ -78,7 +84,7 @@ func (w *waitingSessions) resumeSessions(resume func(*readSession)) {
 	for _, queue := range w.queues {
 		for len(queue.sessions) > 0 {
 			session := queue.sessions[0]
-			group, isBlocked := w.findBlocker(queue.key.kind, queue.address, session.timestamp)
+			group, isBlocked := w.findBlocker(queue.key.kind, queue.address, session)
 			if isBlocked && session.phase != readClosed {
 				queue.blockingGroup = group
 				break
