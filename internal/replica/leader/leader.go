@@ -226,6 +226,9 @@ func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChange
 	for _, received := range frame.ReadRequests {
 		l.reads.ReceiveRequest(from, received)
 	}
+	for _, reply := range frame.ReadReplies {
+		l.reads.ReceiveReply(from.Group, reply)
+	}
 	l.receiveDeadlockMessages(from, frame)
 }
 

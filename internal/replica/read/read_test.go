@@ -92,6 +92,8 @@ type fixture struct {
 	groups      [2]fakeGroup
 	snapshot    *Snapshot
 	err         *request.Error
+	// queryIDs lists the clock queries that homeGroup has got.
+	queryIDs []uint64
 }
 
 func (*fixture) Receive(platform.NodeID, platform.Channel, []byte) {}
@@ -108,6 +110,10 @@ func (p fakePeers) Send(_ platform.NodeID, frame *peerpb.Frame) {
 }
 
 func (p fakePeers) SendToLeader(group int, frame *peerpb.Frame) bool {
+	if group == homeGroup {
+		p.fixture.queryIDs = append(p.fixture.queryIDs, frame.ReadRequests[0].Id)
+		return true
+	}
 	g := &p.fixture.groups[group]
 	if g.hasLeader {
 		p.fixture.loop.After(messageDelay, func() { g.server.ReceiveRequest(platform.NodeID{}, frame.ReadRequests[0]) })
@@ -240,6 +246,76 @@ func TestWatermarkHidesNoCommitThatWasPreparedBeforeTheRead(t *testing.T) {
 	f.startRead(accounts[:1], time.Second)
 	f.groups[0].commitChange(5, 50)
 	f.expectSnapshot(50, 105)
+}
+
+func TestReadHasATimestampAtOrAboveTheClockOfTheHomeOfAPrepare(t *testing.T) {
+	f := newFixture(t)
+	g := &f.groups[0]
+	g.prepareTransaction()
+	f.startRead(accounts[:1], sampleDelay)
+	g.server.ReceiveReply(homeGroup, &peerpb.ReadReply{Id: f.queryIDs[0], Clock: 50})
+	f.world.RunFor(time.Second)
+	g.commitChange(1000, 51) // It ends the prepare too.
+	f.expectSnapshot(50, 100)
+}
+
+func TestReadIgnoresTheAnswersToQueriesThatPrecedeIt(t *testing.T) {
+	f := newFixture(t)
+	g := &f.groups[0]
+	g.prepareTransaction()
+	g.watermark = 30
+	for range 2 {
+		f.coordinator.Read(accounts[:1], func(*Snapshot, *request.Error) {})
+		f.world.RunFor(sampleDelay)
+		if len(f.queryIDs) == 1 {
+			g.server = NewServer(g.server.config)
+		}
+	}
+	f.startRead(accounts[:1], sampleDelay)
+	g.server.ReceiveReply(homeGroup, &peerpb.ReadReply{Id: f.queryIDs[0], Clock: 30})
+	g.server.ReceiveReply(homeGroup, &peerpb.ReadReply{Id: f.queryIDs[1], Clock: 30})
+	g.server.ReceiveReply(homeGroup, &peerpb.ReadReply{Id: f.queryIDs[2], Failure: ErrNoLeader.Error()})
+	f.world.RunFor(sampleDelay)
+	g.commitChange(5, 50)
+	f.expectSnapshot(50, 105)
+}
+
+func TestSilentHomeGetsFewQueries(t *testing.T) {
+	f := newFixture(t)
+	f.groups[0].prepareTransaction()
+	for range 400 {
+		f.startRead(accounts[:1], time.Millisecond)
+	}
+	if len(f.queryIDs) != maxUnansweredQueries {
+		t.Errorf("the home has got %d queries, expected %d", len(f.queryIDs), maxUnansweredQueries)
+	}
+}
+
+func TestClockQueryNeedsAReadIndexAndAConfirmation(t *testing.T) {
+	for _, test := range []struct {
+		readIndexErr error
+		isConfirmed  bool
+		clock        int64
+	}{{nil, true, 10}, {ErrNoLeader, true, 0}, {nil, false, 0}} {
+		f := newFixture(t)
+		g, peers := &f.groups[0], &recordingPeers{reply: &peerpb.ReadReply{}}
+		g.server.config.Peers = peers
+		g.server.config.ReadIndex = func(done func(error)) { done(test.readIndexErr) }
+		g.server.config.AwaitConfirmation = func(done func(bool)) { done(test.isConfirmed) }
+		g.server.ReceiveRequest(platform.NodeID{Group: 1}, &peerpb.ReadRequest{Id: 1, Timestamp: clockQueryTimestamp})
+		if peers.reply.Clock != test.clock {
+			t.Errorf("the reply is %v, expected the clock %d", peers.reply, test.clock)
+		}
+	}
+}
+
+type recordingPeers struct {
+	Peers
+	reply *peerpb.ReadReply
+}
+
+func (p *recordingPeers) Send(_ platform.NodeID, frame *peerpb.Frame) {
+	p.reply = frame.ReadReplies[0]
 }
 
 func TestReadOfOneGroupTakesOneRoundTrip(t *testing.T) {

@@ -69,6 +69,7 @@ type Server struct {
 	byAge, byClock fifo.Queue[*readSession]
 	waiting        *waitingSessions
 	changes        *changeLogs
+	homeClocks     homeClocks
 	addressCount   int
 	// exports outlive their sessions.
 	exports []*valueExport
@@ -80,8 +81,8 @@ type readPhase uint8
 
 const (
 	readConfirming readPhase = iota
-	readOpening
 	readLoading
+	readOpening
 	readSampled
 	readCompleting
 	readClosed
@@ -91,14 +92,16 @@ type readSession struct {
 	id          uint64
 	coordinator platform.NodeID
 	addresses   [][]byte
-	// isOnlyGroup is set if the read has no other session, so that its timestamp is the sampled clock.
+	// isOnlyGroup is set if the read has no other session, so that this one chooses its timestamp.
 	isOnlyGroup bool
 	// export is set instead of coordinator and addresses if the session covers a prefix.
 	export   *valueExport
 	openTime time.Duration
 	phase    readPhase
-	// timestamp bounds the prepares to wait for.
+	// timestamp bounds the prepares to wait for. In the phase readSampled, it is the lowest timestamp that the read may have.
 	timestamp, sampledClock int64
+	// round has the clocks of the homes of the transactions that were prepared when the session began. It may be nil.
+	round *clockRound
 	// clearCount addresses are known to have no such prepare. queue is set while the session waits.
 	clearCount int
 	queue      *waitQueue
@@ -111,6 +114,7 @@ func NewServer(config ServerConfig) *Server {
 	return &Server{
 		config: config, shardMap: config.State.GetShardMap(), sessions: map[uint64]*readSession{},
 		waiting: newWaitingSessions(config.State), changes: newChangeLogs(),
+		homeClocks: homeClocks{loop: config.Loop, peers: config.Peers},
 	}
 }
 
@@ -132,7 +136,7 @@ func (s *Server) answerSession(session *readSession, reply *peerpb.ReadReply) {
 	}
 }
 
-// ReceiveRequest opens a session if request has addresses, and otherwise completes or abandons it.
+// ReceiveRequest answers a clock query, opens a session if request has addresses, and otherwise completes or abandons it.
 func (s *Server) ReceiveRequest(from platform.NodeID, request *peerpb.ReadRequest) {
 	session := s.sessions[request.Id]
 	switch isOpening := len(request.Addresses) > 0; {
@@ -143,8 +147,10 @@ func (s *Server) ReceiveRequest(from platform.NodeID, request *peerpb.ReadReques
 			id: request.Id, coordinator: from, addresses: request.Addresses, isOnlyGroup: request.IsOnlyGroup,
 		})
 	case isOpening && session.phase == readSampled:
-		s.sendReply(from, &peerpb.ReadReply{Id: session.id, Clock: session.sampledClock})
+		s.sendReply(from, &peerpb.ReadReply{Id: session.id, Clock: session.timestamp})
 	case isOpening:
+	case request.Timestamp == clockQueryTimestamp:
+		s.answerClockQuery(from, request.Id)
 	case request.Timestamp == abandonedTimestamp:
 		if session != nil {
 			s.failSession(session, "the coordinator has abandoned the read")
@@ -158,7 +164,7 @@ func (s *Server) ReceiveRequest(from platform.NodeID, request *peerpb.ReadReques
 
 func (s *Server) beginCompletion(session *readSession, timestamp int64) {
 	// A duplicated opening can create a second session with a later sample, which cannot serve this timestamp.
-	if timestamp < session.sampledClock {
+	if timestamp < session.timestamp {
 		s.failSession(session, "the read session is later than the read's timestamp")
 		return
 	}
@@ -173,6 +179,9 @@ func (s *Server) openSession(session *readSession) {
 	s.sessions[session.id] = session
 	s.byAge.Push(session)
 	s.addressCount += len(session.addresses)
+	// The homes' answers need not wait for the read index: a prepare that is not yet applied here is undecided.
+	session.timestamp = s.config.State.GetClock()
+	s.requestHomeClocks(session)
 	s.config.ReadIndex(func(err error) {
 		if session.phase == readClosed {
 			return
@@ -181,8 +190,21 @@ func (s *Server) openSession(session *readSession) {
 			s.failSession(session, "the leader cannot reach a majority")
 			return
 		}
-		s.beginWait(session, readOpening, s.config.State.GetClock())
+		s.loadValues(session)
 	})
+}
+
+func (s *Server) requestHomeClocks(session *readSession) {
+	if s.config.State.GetFrozenShards() != nil {
+		return // A prepared transaction may already have another home.
+	}
+	requestClock := func(home int) (isAwaited bool) {
+		session.round = s.homeClocks.requestClock(home)
+		return false
+	}
+	for _, address := range session.addresses {
+		s.config.State.FindPrepared(address, session.timestamp, requestClock)
+	}
 }
 
 func (s *Server) beginWait(session *readSession, phase readPhase, timestamp int64) {
@@ -208,7 +230,7 @@ func (s *Server) continueWait(session *readSession) {
 	switch {
 	case session.export != nil && s.waiting.enqueueIfBlocked(session, waitForAllAddresses, nil):
 	case session.phase == readOpening:
-		s.loadValues(session)
+		s.finishOpening(session)
 	default:
 		s.completeSession(session)
 	}
@@ -233,12 +255,29 @@ func (s *Server) loadValues(session *readSession) {
 			s.refuseOversizedSession(session)
 		case err != nil:
 			s.failSession(session, err.Error())
-		case session.isOnlyGroup:
-			s.beginCompletion(session, session.sampledClock)
 		default:
-			s.answerSession(session, &peerpb.ReadReply{Clock: session.sampledClock})
+			s.beginWait(session, readOpening, session.timestamp)
 		}
 	})
+}
+
+// finishOpening chooses a timestamp that no commit exceeds that was reported before the session began. It prefers an early
+// one, which the watermarks reach sooner.
+func (s *Server) finishOpening(session *readSession) {
+	session.phase, session.timestamp = readSampled, s.config.State.GetClock()
+	if round := session.round; round != nil && len(round.awaitedHomes) == 0 {
+		session.timestamp = max(session.sampledClock, round.maxClock)
+	} else if round != nil {
+		session.timestamp = max(session.timestamp, round.maxClock)
+	}
+	switch {
+	case session.export != nil && s.config.State.GetFrozenShards() != nil:
+		s.failSession(session, errMovingShards.Error()) // The source may have committed the move already.
+	case session.isOnlyGroup:
+		s.beginCompletion(session, session.timestamp)
+	default:
+		s.answerSession(session, &peerpb.ReadReply{Clock: session.timestamp})
+	}
 }
 
 func (s *Server) findQuarantinedKey(session *readSession) []byte {
@@ -252,12 +291,10 @@ func (s *Server) findQuarantinedKey(session *readSession) []byte {
 }
 
 func (s *Server) sampleValues(session *readSession) error {
-	session.phase, session.sampledClock = readSampled, s.config.State.GetClock()
-	if session.export != nil && s.config.State.GetFrozenShards() != nil {
-		return errMovingShards // The source may have committed the move already.
-	} else if session.export != nil {
-		return nil
+	if session.export != nil {
+		return nil // It samples when the opening has finished.
 	}
+	session.sampledClock = s.config.State.GetClock()
 	s.byClock.Push(session)
 	session.samples = make([]sample, 0, len(session.addresses))
 	byteCount := 0

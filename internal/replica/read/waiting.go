@@ -13,8 +13,8 @@ type waitKind uint8
 
 const (
 	waitForClock           waitKind = iota // The group's clock has reached the timestamp.
-	waitForReportedCommits                 // No transaction is prepared on one address at or below it.
-	waitForEarlierCommits                  // Each such transaction has a home whose watermark has reached the timestamp.
+	waitForReportedCommits                 // The home of each transaction that is prepared on one address at or below it has answered.
+	waitForEarlierCommits                  // The watermark of each such home has reached the timestamp.
 	waitForAllAddresses                    // No transaction is prepared at or below it.
 )
 
@@ -50,7 +50,9 @@ func (w *waitingSessions) findBlocker(kind waitKind, address []byte, session *re
 	case waitForClock:
 		return noGroup, w.state.GetClock() < timestamp
 	case waitForReportedCommits:
-		return w.state.FindPrepared(address, timestamp, func(int) bool { return true })
+		return w.state.FindPrepared(address, timestamp, func(home int) bool {
+			return session.round == nil || !session.round.hasAnswered(home)
+		})
 	case waitForEarlierCommits:
 		isMoving := w.state.GetFrozenShards() != nil // A move can change the home of a transaction.
 		return w.state.FindPrepared(address, timestamp, func(home int) bool {

@@ -188,21 +188,21 @@ func TestReadOfBusyKeyEndsWhileCommitsAreSlow(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		payer, payee := s.createAccount(0, 1000), s.newName("payee", 0)
 
-		// Each transfer of group 1 stays prepared in group 0 for 0.9 s, and some always are. A barrier takes as long, so
-		// the read has to wait for them twice.
+		// Each transfer of group 1 stays prepared in group 0 for 1.8 s, and some always are. A barrier and a clock query
+		// take as long, so the read has to wait for them.
 		for _, source := range listIDs(s.GetGroup(0)...) {
 			for _, destination := range listIDs(s.GetGroup(1)...) {
-				s.World.SetLinkDelay(source, destination, 900*time.Millisecond)
+				s.World.SetLinkDelay(source, destination, 1800*time.Millisecond)
 			}
 		}
 		for i := range 160 {
 			s.Schedule(time.Duration(i)*50*time.Millisecond, func() { s.startScript(1, newTransfer(payer, payee, 1)) })
 		}
-		s.World.RunFor(2 * time.Second)
+		s.World.RunFor(5 * time.Second)
 		startTime := s.World.Now()
 		slow := s.waitForRead(s.readOnce(s.GetGroup(0)[0], payer, payee))
 		s.require(slow.err == nil && slow.balances[0]+slow.balances[1] == 1000, "the read ends with %+v", slow)
-		s.require(s.World.Now()-startTime > 1600*time.Millisecond, "the read has not waited twice")
+		s.require(s.World.Now()-startTime > 1600*time.Millisecond, "the read has taken only %v", s.World.Now()-startTime)
 	})
 }
 

@@ -341,6 +341,7 @@ var bugs = []bug{
 	{"skip-second-wait-of-read", "replica/read/server.go",
 		"for ; session.clearCount < len(session.addresses);",
 		"for ; session.phase == readOpening && session.clearCount < len(session.addresses);"},
+	{"read-ignores-clocks-of-homes", "replica/read/home_clocks.go", "max(round.maxClock, reply.Clock)", "0"},
 	{"read-does-not-raise-clock", "replica/read/server.go",
 		"s.beginWait(session, readCompleting, timestamp)",
 		"s.beginWait(session, readCompleting, min(timestamp, s.config.State.GetClock()))"},
