@@ -75,6 +75,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Deadlocks](deadlock-detection.md)
 - [Messages that a receiver cannot decode](rejected-messages.md)
 - [The default TTL](default-ttl.md)
+- [A read that waits for no outcome](reads-of-hot-accounts.md)
 
 ### Fetches
 

@@ -45,7 +45,7 @@ func (s *scenario) measureHotReads(slowSyncDelay time.Duration) time.Duration {
 // A read that waited for the outcomes of the prepared transactions would wait for the slowest group twice.
 func TestReadOfHotAccountAwaitsNoOutcome(t *testing.T) {
 	for name, test := range map[string]struct{ slowSyncDelay, maxDuration time.Duration }{
-		"equal groups": {time.Millisecond, 34 * time.Millisecond}, "one slow group": {10 * time.Millisecond, 58 * time.Millisecond},
+		"equal groups": {time.Millisecond, 34 * time.Millisecond}, "one slow group": {10 * time.Millisecond, 48 * time.Millisecond},
 	} {
 		runSchedule(t, name, simulator.Options{GroupCount: 6}, func(s *scenario) {
 			duration := s.measureHotReads(test.slowSyncDelay)
