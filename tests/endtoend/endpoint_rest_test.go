@@ -46,7 +46,9 @@ func (b *restBank) ServeHTTP(response http.ResponseWriter, request *http.Request
 
 func TestProgramCallsARESTServiceWithOAuth2(t *testing.T) {
 	t.Parallel()
-	const programPath, rate, payeeCount = "./testdata/restbank", 40, 20
+	// Each payee causes two requests. One second may contain rate requests, and the payees cause more.
+	const programPath, rate = "./testdata/restbank", 40
+	const payeeCount = rate/2 + 1
 	bank, path := &restBank{}, filepath.Join(t.TempDir(), "secret")
 	rotateSecret := func(secret string) {
 		bank.secret.Store(secret)
@@ -66,8 +68,8 @@ func TestProgramCallsARESTServiceWithOAuth2(t *testing.T) {
 	for index := range payeeCount {
 		c.checkFetchResult(fmt.Sprint(index), fmt.Sprint("201 /v1/payments/", url.PathEscape("p/"), index, "?payee=", url.QueryEscape("A&B")))
 	}
-	if elapsed, expected := time.Since(startTime), 2*payeeCount*time.Second/rate; elapsed < expected {
-		t.Errorf("the requests have taken %v, expected at least %v", elapsed, expected)
+	if elapsed := time.Since(startTime); elapsed < time.Second {
+		t.Errorf("%d requests have taken %v, expected at least 1s with max_requests_per_second = %d", 2*payeeCount, elapsed, rate)
 	}
 
 	rotateSecret("second-secret")
