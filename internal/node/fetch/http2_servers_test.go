@@ -27,9 +27,11 @@ const continuedKeyBytes = 30_000
 
 // checkEchoService sends bodies above the flow-control windows, and keys of up to maxKeyBytes. The service
 // must answer a repeated key with 409. It returns the number of refused streams.
-func checkEchoService(t *testing.T, address string, maxKeyBytes int) (refusalCount int32) {
+func checkEchoService(t *testing.T, address string, maxKeyBytes int, isReadOnly bool) (refusalCount int32) {
 	const workerCount, roundCount = 50, 10
-	client := newClient(t, Config{}, topology.Endpoint{URL: "http://" + address, HTTP2: true, Timeout: topology.Duration(time.Minute)})
+	client := newClient(t, Config{}, topology.Endpoint{
+		URL: "http://" + address, HTTP2: true, ReadOnly: &isReadOnly, Timeout: topology.Duration(time.Minute),
+	})
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
@@ -75,18 +77,21 @@ func newEchoHandler() http.HandlerFunc {
 
 func TestSessionWithGoServer(t *testing.T) {
 	t.Parallel()
-	checkEchoService(t, startHTTP2Server(t, newEchoHandler()).Listener.Addr().String(), continuedKeyBytes)
+	checkEchoService(t, startHTTP2Server(t, newEchoHandler()).Listener.Addr().String(), continuedKeyBytes, true)
 }
 
 func TestSessionWithNginx(t *testing.T) {
 	t.Parallel()
 	// nginx 1.22 closes the connection with open streams if requests with CONTINUATION frames follow its GOAWAY.
-	for maxRequestCount, maxKeyBytes := range map[int]int{50: 1000, 1000: continuedKeyBytes} {
+	for _, test := range []struct {
+		maxRequestCount, maxKeyBytes int
+		isReadOnly                   bool
+	}{{50, 1000, true}, {initialStreamQuota, 1000, false}, {1000, continuedKeyBytes, false}} {
 		backend := httptest.NewServer(newEchoHandler())
 		t.Cleanup(backend.Close)
 		checkEchoService(t, nginxtest.StartHTTP2Proxy(t, backend.Listener.Addr().String(), fmt.Sprint(
 			"http2_max_concurrent_streams 20; add_trailer Checksum none; large_client_header_buffers 4 64k; ",
-			"proxy_buffer_size 64k; proxy_buffers 4 64k; keepalive_requests ", maxRequestCount)).Address, maxKeyBytes)
+			"proxy_buffer_size 64k; proxy_buffers 4 64k; keepalive_requests ", test.maxRequestCount)).Address, test.maxKeyBytes, test.isReadOnly)
 	}
 }
 
@@ -103,7 +108,7 @@ func TestSessionWithNodeJS(t *testing.T) {
 	var port string
 	_, err = fmt.Fscan(output, &port)
 	testkit.RequireNoError(t, err)
-	if checkEchoService(t, "127.0.0.1:"+port, continuedKeyBytes) == 0 {
+	if checkEchoService(t, "127.0.0.1:"+port, continuedKeyBytes, true) == 0 {
 		t.Error("no stream was reported as refused")
 	}
 }

@@ -23,11 +23,12 @@ const (
 	// errRefusedStream means that the server has not processed the request (RFC 9113, section 8.7).
 	errRefusedStream publicError = "the server has refused the HTTP/2 stream"
 	errHTTP2Protocol publicError = "HTTP/2 protocol error"
+	errCrossedGoAway publicError = "the request has crossed the server's HTTP/2 GOAWAY"
 )
 
 // sessionEvents is what an http2Session reports to its transport.
 type sessionEvents struct {
-	// finishedCalls have their results. The server has not processed unprocessedCalls, and asks for another connection.
+	// finishedCalls have their results. unprocessedCalls are unwritten or read-only, and need another connection.
 	finishedCalls, unprocessedCalls []*inFlightRequest
 	maxStreamCount                  int
 	needsReplacement                bool
@@ -39,15 +40,16 @@ type http2Session struct {
 	writer       *http2frames.Writer
 	streams      map[uint32]*http2Stream
 	nextStreamID uint32
+	quota        *streamQuota
 	// isGoingAway is set once the server takes no further streams. failure is nil until the connection is unusable.
 	isGoingAway bool
 	failure     error
 	events      sessionEvents
 }
 
-func newHTTP2Session(e *endpoint) *http2Session {
+func newHTTP2Session(e *endpoint, quota *streamQuota) *http2Session {
 	return &http2Session{
-		endpoint: e, streams: map[uint32]*http2Stream{}, nextStreamID: 1, events: sessionEvents{maxStreamCount: maxStreamCount},
+		endpoint: e, quota: quota, streams: map[uint32]*http2Stream{}, nextStreamID: 1, events: sessionEvents{maxStreamCount: maxStreamCount},
 		writer: http2frames.NewWriter(http2.ClientPreface, http2.Setting{ID: http2.SettingEnablePush}),
 	}
 }
@@ -63,7 +65,7 @@ func (s *http2Session) openStreams(calls []*inFlightRequest, now time.Time) {
 		switch {
 		case !now.Before(call.deadline):
 			s.finishCall(call, platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: timeout"})
-		case s.isGoingAway, len(s.streams) >= s.events.maxStreamCount:
+		case s.isGoingAway, s.hasUsedQuota(), len(s.streams) >= s.events.maxStreamCount:
 			s.events.unprocessedCalls = append(s.events.unprocessedCalls, call)
 		case s.failure != nil:
 			s.finishCall(call, platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: " + describeError(s.failure)})
@@ -75,6 +77,20 @@ func (s *http2Session) openStreams(calls []*inFlightRequest, now time.Time) {
 			s.writer.WriteMessage(s.nextStreamID, call.chosen.Body)
 			s.nextStreamID += 2 // maxConnectionAge precedes an overflow.
 		}
+	}
+	s.events.needsReplacement = s.events.needsReplacement || s.hasUsedQuota()
+}
+
+func (s *http2Session) hasUsedQuota() bool {
+	return !s.endpoint.ReadOnly && s.quota.isReached(s.countOpenedStreams())
+}
+
+func (s *http2Session) countOpenedStreams() uint32 { return s.nextStreamID / 2 }
+
+// handleClientClose follows the last call of a retired connection.
+func (s *http2Session) handleClientClose() {
+	if !s.isGoingAway && s.failure == nil {
+		s.quota.recordClientClose(s.countOpenedStreams())
 	}
 }
 
@@ -173,13 +189,20 @@ func (s *http2Session) continueStream(id uint32, err error, hasEnded bool) {
 	}
 }
 
-// handleGoAway moves the unprocessed streams to another connection. That could repeat forever if the server has accepted
-// none at all, so they then fail.
+// handleGoAway does not trust lastStreamID for a request with effects, because Node.js 20 passes later streams to its
+// handler. Such a request may have been processed, unless its own stream is refused. If no retry can replace it, it
+// waits for that refusal or a reply until the connection ends.
+//
+// Read-only requests move to another connection. That could repeat forever if the server has accepted none at all, so
+// they then fail.
 func (s *http2Session) handleGoAway(lastStreamID uint32) {
 	s.isGoingAway, s.events.needsReplacement = lastStreamID > 0 && s.nextStreamID > 1, true
+	s.quota.recordGoAway((lastStreamID + 1) / 2)
 	for _, id := range slices.Sorted(maps.Keys(s.streams)) {
 		switch stream := s.streams[id]; {
-		case id <= lastStreamID || stream.status != 0:
+		case id <= lastStreamID || stream.status != 0 || !s.endpoint.Idempotent:
+		case !s.endpoint.ReadOnly:
+			s.endStream(id, errCrossedGoAway, false)
 		case !s.isGoingAway:
 			s.endStream(id, errRefusedStream, false)
 		default:

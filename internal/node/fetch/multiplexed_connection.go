@@ -43,12 +43,16 @@ func (m *multiplexedTransport) dialConnection(deadline time.Time) (*multiplexedC
 	}
 	c := &multiplexedConnection{
 		transport: m, openTime: time.Now(), socket: socket, stream: stream, wakeUps: make(chan struct{}, 1),
-		reader: http2frames.NewReader(stream, maxReplyHeaderBytes), session: newHTTP2Session(e),
+		reader: http2frames.NewReader(stream, maxReplyHeaderBytes), session: newHTTP2Session(e, &m.quota),
 	}
 	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
 	_, err = stream.Write(c.session.writer.TakeOutput(nil))
 	if err == nil {
 		err = c.session.handlePreface(c.reader.ReadFrame())
+	}
+	if err == nil {
+		c.handleBufferedFrames(c.session) // A server that is stopping may have sent GOAWAY with its settings.
+		err = c.session.failure
 	}
 	if !stopClosing() {
 		err = ctx.Err()
@@ -75,6 +79,7 @@ func (c *multiplexedConnection) exchangeFrames() {
 	defer context.AfterFunc(client.ctx, func() { c.socket.Close() })()
 	client.goroutines.Go(c.readFrames)
 	c.writeFrames()
+	c.updateSession((*http2Session).handleClientClose)
 }
 
 // updateSession passes the events of update to the transport.
@@ -119,10 +124,14 @@ func (c *multiplexedConnection) readFrames() {
 		frame, err := c.reader.ReadFrame()
 		c.updateSession(func(s *http2Session) {
 			s.handleFrame(frame, err)
-			for s.failure == nil && c.reader.HasFrame() {
-				s.handleFrame(c.reader.ReadFrame())
-			}
+			c.handleBufferedFrames(s)
 			hasFailed = s.failure != nil
 		})
+	}
+}
+
+func (c *multiplexedConnection) handleBufferedFrames(s *http2Session) {
+	for s.failure == nil && c.reader.HasFrame() {
+		s.handleFrame(c.reader.ReadFrame())
 	}
 }

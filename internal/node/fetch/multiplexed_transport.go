@@ -14,6 +14,7 @@ import (
 // (journal/multiplexed-fetches.md).
 type multiplexedTransport struct {
 	endpoint *endpoint
+	quota    streamQuota
 
 	// mutex is never taken together with that of a connection.
 	mutex sync.Mutex

@@ -8,6 +8,7 @@ import (
 	"log"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -164,16 +165,21 @@ func TestOnlyAStreamThatTheServerRefusesIsUnsent(t *testing.T) {
 		return frame
 	}
 	status200 := []byte{0, 0, 1, headersFrame, 4, 0, 0, 0, 1, 0x88}
+	refusal, goAway := encodeFrame(resetFrame, 1, refusedStreamCode), encodeFrame(goAwayFrame, 0, 0, 0)
+	once, readOnly := topology.Endpoint{}, topology.Endpoint{ReadOnly: new(true)}
 	for name, test := range map[string]struct {
 		frame    []byte
+		endpoint topology.Endpoint
 		expected platform.FetchStatus
 	}{
-		"refused stream":           {encodeFrame(resetFrame, 1, refusedStreamCode), platform.FetchNotSent},
-		"GOAWAY before the stream": {encodeFrame(goAwayFrame, 0, 0, 0), platform.FetchNotSent},
-		"refusal after the status": {append(status200, encodeFrame(resetFrame, 1, refusedStreamCode)...), platform.FetchLost},
-		"GOAWAY after the status":  {append(status200, encodeFrame(goAwayFrame, 0, 0, 0)...), platform.FetchLost},
-		"failed stream":            {encodeFrame(resetFrame, 1, internalErrorCode), platform.FetchLost},
-		"GOAWAY after the stream":  {encodeFrame(goAwayFrame, 0, 1, 0), platform.FetchLost},
+		"refused stream":                     {refusal, once, platform.FetchNotSent},
+		"GOAWAY before a read-only stream":   {goAway, readOnly, platform.FetchNotSent},
+		"GOAWAY before an idempotent stream": {goAway, topology.Endpoint{Idempotent: true}, platform.FetchLost},
+		"GOAWAY before another stream":       {goAway, once, platform.FetchLost},
+		"refusal after the status":           {slices.Concat(status200, refusal), once, platform.FetchLost},
+		"GOAWAY after the status":            {slices.Concat(status200, goAway), readOnly, platform.FetchLost},
+		"failed stream":                      {encodeFrame(resetFrame, 1, internalErrorCode), once, platform.FetchLost},
+		"GOAWAY after the stream":            {encodeFrame(goAwayFrame, 0, 1, 0), readOnly, platform.FetchLost},
 	} {
 		t.Run(name, func(t *testing.T) {
 			serveConnection := func(_ *http.Server, session *tls.Conn, _ http.Handler) {
@@ -189,7 +195,8 @@ func TestOnlyAStreamThatTheServerRefusesIsUnsent(t *testing.T) {
 			}
 			server := httptest.NewUnstartedServer(nil)
 			server.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){protocolHTTP2: serveConnection}
-			expectStatus(t, startFetch(protocolCase{isHTTP2: true}.startServer(t, server), "key"), test.expected)
+			protocol := protocolCase{isHTTP2: true, isReadOnly: test.endpoint.IsReadOnly()}
+			expectStatus(t, startFetch(protocol.startServerWith(t, server, test.endpoint), "key"), test.expected)
 		})
 	}
 }

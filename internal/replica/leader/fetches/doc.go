@@ -36,7 +36,7 @@
 // Requests share HTTP/2 connections if an https service offers them. With HTTP/1.1 each has its own, so that no surplus
 // reply reaches another request. Only a read_only endpoint with public_keys reuses HTTP/1.1 connections, and it needs
 // http2 for HTTP/2. A connection is replaced after a failure, after a minute, or after 2 to 4 idle seconds; give the
-// service a longer keep-alive timeout.
+// service a longer keep-alive timeout. One with effects is also replaced before the server's expected GOAWAY.
 //
 // A signed blank reply for struct{} that no key verifies is kept like any invalid signature, because it may be complete.
 //
