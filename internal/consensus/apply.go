@@ -42,6 +42,7 @@ func (n *Node) loadInitialSnapshot() {
 				n.discardSnapshot(loaded)
 			default:
 				n.installSnapshot(loaded, manifest)
+				n.recordStoredDigests()
 				// Raft starts after the readiness report of the installed state, which decides on the first election.
 				n.deliverCallback(func(c *Client) { c.postToNode(func() { n.isLoaded = true }) })
 			}
@@ -68,6 +69,7 @@ func (n *Node) loadSnapshot(directory string, done func(loadedSnapshot, error)) 
 func (n *Node) installSnapshot(loaded loadedSnapshot, manifest *snapshot.Manifest) {
 	position := getSnapshotPosition(manifest)
 	n.applied, n.snapshots.termEnds = position, slices.Clone(manifest.GetTermEnds())
+	n.snapshots.termDigests = termDigests{known: slices.Clone(manifest.GetTermDigests())}
 	membership := n.membership.encodeMembership()
 	n.deliverCallback(func(c *Client) { c.installSnapshot(loaded, position, membership) })
 }
@@ -143,6 +145,7 @@ func (n *Node) applyEntry(committed *raftpb.Entry) {
 	if isFirstOfTerm {
 		n.recordTermEnd()
 	}
+	n.snapshots.termDigests.recordEntry(committed, isFirstOfTerm)
 	n.applied = logPosition{term: committed.GetTerm(), index: committed.GetIndex()}
 	if committed.GetType() != raftpb.EntryNormal {
 		n.applyMembershipChange(committed)

@@ -4,7 +4,8 @@ package consensus
 // machine or a false vouch breaks that assumption. A peer that has applied the lost entries is then the only evidence:
 //
 //   - A candidate that hears of such an entry in time gives up.
-//   - A node whose committed entries a leader contradicts halts, and keeps its data.
+//   - A node whose committed entries a leader contradicts halts, and keeps its data. If the leader's log has reused
+//     their term, only the termDigests show that.
 //
 // Neither rule changes an execution within the assumption, since every later leader has each committed entry.
 
@@ -40,6 +41,14 @@ func (n *Node) checkLeaderLog(message *consensuspb.RaftMessage) bool {
 	if message.Term < max(n.hardState.term, n.recovery.highestTerm) {
 		return true
 	}
+	digests := message.TermDigests
+	if message.Snapshot != nil {
+		digests = message.Snapshot.TermDigests
+	}
+	if term, isReused := n.snapshots.termDigests.findReusedTerm(digests); isReused {
+		n.haltForLostCommits(message.Term, fmt.Sprint("of an earlier leader of term ", term))
+		return false
+	}
 	committed := n.applied
 	if commitIndex := n.hardState.commit; commitIndex > committed.index && n.writer.isIdle() && commitIndex <= n.writer.durableLast.index {
 		if term, err := n.log.GetTerm(commitIndex); err == nil {
@@ -50,9 +59,13 @@ func (n *Node) checkLeaderLog(message *consensuspb.RaftMessage) bool {
 	if !exists || index > committed.index {
 		return true
 	}
-	n.haltReplica(fmt.Errorf("%w: the group has lost commits: the leader of term %d lacks the committed entries from index %d to %d, which this node has; "+
-		"see docs/recovery.md", platform.ErrIrreproducibleState, message.Term, index, committed.index), 0)
+	n.haltForLostCommits(message.Term, fmt.Sprintf("from index %d to %d", index, committed.index))
 	return false
+}
+
+func (n *Node) haltForLostCommits(leaderTerm uint64, entryDescription string) {
+	n.haltReplica(fmt.Errorf("%w: the group has lost commits: the leader of term %d lacks the committed entries %s, which this node has; "+
+		"see docs/recovery.md", platform.ErrIrreproducibleState, leaderTerm, entryDescription), 0)
 }
 
 // findLaterTermIndex returns the lowest index at which message shows the leader's log to have a term above term.

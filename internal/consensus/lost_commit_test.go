@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +68,46 @@ func TestHolderOfLostCommitsHaltsWithItsData(t *testing.T) {
 			c.waitUntil("the holder halts", 10*time.Second, func() bool {
 				return strings.Contains(c.getStatus(lost.holders[0]).Reason, "the group has lost commits")
 			})
+		})
+	}
+}
+
+func TestHolderOfLostCommitsHaltsIfTheirTermIsReused(t *testing.T) {
+	// The second case has the first entry of the term only in the log that the holder is still replaying.
+	for _, test := range []struct{ entryCount, backlogCount int }{{1, 0}, {20, 4000}, {600, 0}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := newCluster(t, 1, 32<<10)
+			if test.backlogCount > 0 {
+				c = newCluster(t, 1, noSnapshots)
+			}
+			c.commitEntries(test.backlogCount)
+			c.waitForConvergence()
+			const holder, restored = 0, 2
+			c.crashNodes(allSlots...)
+			image, lastSharedIndex := c.saveImage(restored), c.getCommittedIndex()
+			c.startNodes(holder, 1, restored)
+			c.commitEntries(5)
+			c.world.RunFor(time.Second)
+			c.commitEntries(1) // Its write stores the commit index.
+			lostTerm, lastIndex := c.getStatus(holder).Term, c.getProcess(holder).node.writer.durableLast.index
+			c.crashNodes(allSlots...)
+			c.restoreImage(restored, image)
+			c.requireNoError(MarkDiskCurrent(c.buildConfig(restored)))
+
+			lostDigests := slices.Clone(c.digests)
+			c.digests, c.leaders[lostTerm], c.proposalCounts[lostTerm] = c.digests[:lastSharedIndex+1], nil, 0
+			c.startNodes(restored, 3, 4)
+			c.commitEntries(test.entryCount)
+			if term := c.getStatus(restored).Term; term != lostTerm {
+				c.failTest("the term is %d, expected %d again", term, lostTerm)
+			}
+			c.world.RunFor(time.Second)
+			c.digests, c.applyDelays[holder] = lostDigests, 10*time.Millisecond
+			c.startNodes(holder)
+			c.waitUntil("the holder halts", 10*time.Second, func() bool { return strings.Contains(c.getStatus(holder).Reason, "the group has lost commits") })
+			if actual := c.getProcess(holder).node.log.GetLastIndex(); actual > lastIndex+1 {
+				c.failTest("the holder's log ends at index %d, expected at most %d", actual, lastIndex+1)
+			}
 		})
 	}
 }

@@ -125,6 +125,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message, recipientIDs []uint64) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
+		encoded.TermDigests = n.snapshots.termDigests.listFrom(encoded.LogTerm)
 		entries := make([]consensuspb.Entry, len(message.Entries))
 		encoded.Entries = make([]*consensuspb.Entry, len(entries))
 		for i, entry := range message.Entries {
@@ -134,6 +135,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message, recipientIDs []uint64) {
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		n.trackSentPreVote(encoded)
 	case raftpb.MsgHeartbeat:
+		encoded.TermDigests = n.snapshots.termDigests.listLatest()
 		encoded.LeaseDuration = int64(n.lease.getRequestedDuration())
 		// Entries beyond the durable ones may be about to replace what the log returns.
 		if encoded.Commit <= n.applied.index {

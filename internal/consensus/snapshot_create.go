@@ -47,8 +47,9 @@ type snapshotState struct {
 	requestedIndex uint64
 	// retainedIndex, unless nil, is the argument of Client.RetainLogAfter.
 	retainedIndex *uint64
-	// termEnds is SnapshotManifest.TermEnds as of the applied entry.
-	termEnds []*consensuspb.LogPosition
+	// termEnds and termDigests are those of SnapshotManifest as of the applied entry.
+	termEnds    []*consensuspb.LogPosition
+	termDigests termDigests
 	// retired are the older snapshots, which are deleted when no follower downloads them.
 	retired []*snapshot.Manifest
 
@@ -161,6 +162,7 @@ func (n *Node) writeSnapshot(manifest *snapshot.Manifest) {
 			return
 		}
 		manifest.TermEnds = n.listTermEndsBefore(manifest.Term)
+		manifest.TermDigests = n.snapshots.termDigests.listUpTo(manifest.Term)
 		n.stage.Submit(platform.QueueSnapshot, func() func() {
 			err := store.Seal(manifest, previous, n.config.verifySnapshot)
 			if errors.Is(err, snapshot.ErrDamagedSegment) && n.config.HandleDamagedSegment != nil {

@@ -114,7 +114,7 @@ func (d *Download) publishSnapshot() {
 	d.isEnding = true
 	remote := d.config.Remote
 	manifest := &Manifest{
-		Name: d.config.Name, Index: remote.Index, Term: remote.Term,
+		Name: d.config.Name, Index: remote.Index, Term: remote.Term, TermDigests: remote.TermDigests,
 		Membership: remote.Membership, Directories: remote.Directories, Files: remote.Files, TermEnds: remote.TermEnds,
 	}
 	d.config.Loop.Submit(platform.QueueSnapshot, func() func() {
