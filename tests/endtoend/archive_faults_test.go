@@ -147,7 +147,20 @@ func TestSourceStopsForAnotherStoreAndForASeal(t *testing.T) {
 	d.planRestore("more than 10s before the source stopped")
 }
 
-func TestSourceReplacesExpiredObjects(t *testing.T) {
+func TestSourceReplacesExpiredObjects(t *testing.T) { checkSourceReplacesObjects(t, os.RemoveAll) }
+
+func TestSourceReplacesDamagedObjects(t *testing.T) {
+	checkSourceReplacesObjects(t, func(path string) error {
+		content, err := os.ReadFile(path)
+		if len(content) == 0 || err != nil {
+			return nil // The upload of a temporary file has ended.
+		}
+		content[len(content)/2] ^= 1
+		return os.WriteFile(path, content, 0o600)
+	})
+}
+
+func checkSourceReplacesObjects(t *testing.T, destroyObject func(path string) error) {
 	t.Parallel()
 	archiveDirectory := t.TempDir()
 	// The retention deletes nothing during the test, but makes the verifications frequent.
@@ -164,7 +177,7 @@ func TestSourceReplacesExpiredObjects(t *testing.T) {
 			t.Fatalf("the archive has no object %s, expected some", pattern)
 		}
 		for _, path := range paths {
-			d.requireNoError(os.RemoveAll(path))
+			d.requireNoError(destroyObject(path))
 		}
 	}
 	d.waitUntil("the archive can be restored again", d.canRehearse)

@@ -77,39 +77,46 @@ func (g Group) listHistoryGaps(whole historyPart) (gaps []historyPart, err error
 	return gaps, err
 }
 
+func (g Group) readHistoryPart(part historyPart) (blocks [][]byte, err error) {
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	err = readObject(g.Store, g.getHistoryName(part), func(content io.Reader) error {
+		compressed, err := io.ReadAll(content)
+		if err != nil {
+			return err
+		}
+		decoded, err := decoder.DecodeAll(compressed, nil)
+		if err == nil {
+			blocks, err = splitItems(decoded)
+		}
+		if err != nil {
+			return newDamageError("%v", err)
+		} else if expectedCount := part.lastSequence + 1 - part.firstSequence; uint64(len(blocks)) != expectedCount {
+			return newDamageError("it has %d blocks, expected %d", len(blocks), expectedCount)
+		}
+		return nil
+	})
+	return blocks, err
+}
+
 // CopyHistory writes the blocks up to lastSequence to output, each preceded by its length.
 func (g Group) CopyHistory(lastSequence uint64, output io.Writer) error {
 	parts, err := g.selectHistory(lastSequence)
 	if err != nil {
 		return err
 	}
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return err
-	}
-	defer decoder.Close()
 	nextSequence := uint64(1)
-	var decoded, selected []byte
+	var selected []byte
 	for len(parts) > 0 {
-		var blocks [][]byte
 		part := parts[0]
 		parts = parts[1:]
 		if part.lastSequence < nextSequence {
 			continue
 		}
-		err := readObject(g.Store, g.getHistoryName(part), func(content io.Reader) error {
-			compressed, err := io.ReadAll(content)
-			if err == nil {
-				decoded, err = decoder.DecodeAll(compressed, decoded[:0])
-			}
-			if err == nil {
-				blocks, err = splitItems(decoded)
-			}
-			if expectedCount := part.lastSequence + 1 - part.firstSequence; err == nil && uint64(len(blocks)) != expectedCount {
-				err = newDamageError("it has %d blocks, expected %d", len(blocks), expectedCount)
-			}
-			return err
-		})
+		blocks, err := g.readHistoryPart(part)
 		if errors.Is(err, fs.ErrNotExist) {
 			// The retention of a running source replaces parts.
 			if present, listErr := g.selectHistory(lastSequence); listErr == nil && !slices.Contains(present, part) {

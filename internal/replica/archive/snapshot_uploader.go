@@ -29,12 +29,13 @@ const (
 
 var errStopped = errors.New("the replica no longer leads, or uses another archive")
 
-// snapshotUploader uploads each snapshot of a leader, verifies that a restore finds its objects, and applies the retention. It runs
+// snapshotUploader uploads each snapshot of a leader, verifies that a restore finds its objects intact, and applies the retention. It runs
 // one such task at a time.
 type snapshotUploader struct {
 	Config
 	isStopped, isBusy, wasLastTaskRetention bool
 	files                                   fileUploader
+	scrubber                                scrubber
 	// archivedIndex is that of the last local snapshot that needs no upload.
 	archivedIndex uint64
 	// historySequence is a block up to which the history is archived.
@@ -77,7 +78,7 @@ func (u *snapshotUploader) handleTick(log logStatus) {
 	switch {
 	case u.isBusy:
 	case log.sequence != 0 && now >= u.nextVerificationTime:
-		u.verifyObjects(log, min(retentionInterval, maxVerificationInterval))
+		u.verifyObjects(log, retentionInterval)
 	case isUploadDue && (!isRetentionDue || u.wasLastTaskRetention):
 		u.isBusy, u.lastSequence, u.wasLastTaskRetention = true, log.sequence, false
 		u.uploadSnapshot(local, resultRetention, func(err error) { u.finishUpload(local.Point.Index, err) })
@@ -124,7 +125,8 @@ func (u *snapshotUploader) finishUpload(index uint64, err error) {
 }
 
 // verifyObjects also uploads missing executables, and checks the log of one other group.
-func (u *snapshotUploader) verifyObjects(log logStatus, interval time.Duration) {
+func (u *snapshotUploader) verifyObjects(log logStatus, retentionInterval time.Duration) {
+	interval := min(retentionInterval, maxVerificationInterval)
 	if u.peerLoss == nil {
 		u.checkedGroup = (u.checkedGroup + 1) % max(1, len(log.storedIndexes))
 	}
@@ -139,19 +141,23 @@ func (u *snapshotUploader) verifyObjects(log logStatus, interval time.Duration) 
 		if storedIndex != 0 {
 			peerErr = peer.checkSharedStore(storedIndex)
 		}
+		objects, err := u.Group.checkLatestObjects(log.sequence)
 		for _, executable := range required {
+			objects = append(objects, u.Group.newExecutableObject(executable))
 			if missing := checkObject(u.Group.Store, u.Group.getExecutableName(executable.Digest)); isDamage(missing) {
 				if err := u.Group.ensureExecutable(u.FileSystem, executable); err != nil {
 					executableLoss = fmt.Errorf("a restore would fail: %w: %w", missing, err)
 				}
 			}
 		}
-		err := u.Group.checkLatestObjects(log.sequence)
+		if err == nil {
+			err = u.scrubber.scrubObjects(u.Group.Store, objects, startTime, retentionInterval)
+		}
 		return func() {
 			now := u.Loop.Now()
 			u.isBusy, u.nextVerificationTime, u.executableLoss = false, now+max(interval, verificationPauseFactor*(now-startTime)), executableLoss
 			if isDamage(err) && u.loss == nil {
-				u.Logger.Warn("the archive has lost an object, which a new snapshot replaces; no rule of the store may expire objects", "error", err)
+				u.Logger.Warn("the archive has lost or damaged an object, which a new snapshot replaces; no rule of the store may expire objects", "error", err)
 			}
 			if err == nil || isDamage(err) {
 				u.loss = err

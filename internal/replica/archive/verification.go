@@ -43,22 +43,27 @@ func (g Group) checkSegments(firstSequence, lastSequence uint64) (err error) {
 	return err
 }
 
-// checkLatestObjects is checkObjects for the latest snapshot. A store can lose old objects at any time, as by a rule for their expiry.
-func (g Group) checkLatestObjects(lastSequence uint64) error {
+// checkLatestObjects is checkObjects for the latest snapshot, and returns those objects. A store can lose old ones at any time, as by a
+// rule for their expiry.
+func (g Group) checkLatestObjects(lastSequence uint64) ([]requiredObject, error) {
 	snapshot, err := g.readLatestSnapshot()
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case snapshot == nil:
-		return newMissingError(g.getName(snapshotDirectory, "*"))
+		return nil, newMissingError(g.getName(snapshotDirectory, "*"))
 	case snapshot.FormatVersion != formatversion.Latest:
-		return nil // The log's next segment needs a new one.
+		return nil, nil // The log's next segment needs a new one.
 	}
 	oldestSequence, err := g.findFirstSequence()
-	if err == nil && oldestSequence != 0 && oldestSequence <= lastSequence {
-		_, err = g.checkObjects(snapshot, oldestSequence, lastSequence)
+	if err != nil || oldestSequence == 0 || oldestSequence > lastSequence {
+		return nil, err
 	}
-	return err
+	firstSequence, err := g.checkObjects(snapshot, oldestSequence, lastSequence)
+	if err != nil {
+		return nil, err
+	}
+	return g.listRequiredObjects(snapshot, firstSequence, lastSequence)
 }
 
 // checkSharedStore returns an error that matches platform.ErrCorrupt if this store lacks an entry that the group has announced as stored.
