@@ -106,6 +106,7 @@ func (e *Execution) findNextFollowUp(kept []*programpb.Effect) (followUp *progra
 		w.nestedRuntime.workspace.isNested = true
 	}
 	marker := &programpb.Choice{StageStart: &programpb.StageStart{CommittedStageCount: e.stage.committedCount + 1, Reservations: kept}}
+	w.lookAheadCount.Add(1)
 	result := w.nestedRuntime.Execute(&programpb.Task{
 		TransactionId: e.transactionID, Name: continuation.Program, Input: continuation.Value, Record: protocol.AppendElement(nil, marker),
 	})
@@ -118,6 +119,9 @@ func (e *Execution) findNextFollowUp(kept []*programpb.Effect) (followUp *progra
 	}
 	return followUp
 }
+
+// GetLookAheadCount returns how many tasks have gone on to the first step of a next stage. It is safe for concurrent use.
+func (r *Runtime) GetLookAheadCount() uint64 { return r.workspace.lookAheadCount.Load() }
 
 // checkInheritedFollowUp returns an error if a migration would move the transaction away from the program of its follow-up.
 func (e *Execution) checkInheritedFollowUp() error {

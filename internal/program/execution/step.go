@@ -21,6 +21,8 @@ type workspace struct {
 	// nestedRuntime serves findNextFollowUp, and has isNested set.
 	nestedRuntime *Runtime
 	isNested      bool
+	// lookAheadCount counts the tasks of nestedRuntime.
+	lookAheadCount atomic.Uint64
 	// shortExecution serves every task whose record is too short for the cache.
 	shortExecution Execution
 	// shortBuffer is its initial freeBuffer. strings serves it and the validation of messages.

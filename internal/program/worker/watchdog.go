@@ -35,8 +35,8 @@ type watchdog struct {
 
 	// observing is false if no task was in progress at the previous sample.
 	observing bool
-	// progressCount counts the finished tasks and, with IsTimeLimitPerStep, the delivered choices. The time limits
-	// apply between two of them.
+	// progressCount counts the finished tasks, the look-aheads into a next stage and, with IsTimeLimitPerStep, the delivered
+	// choices. The time limits apply between two of them.
 	progressCount uint64
 	// processCPUTime is the previous sample's. cpuTime and blockedTime count from the last progress.
 	processCPUTime time.Duration
@@ -73,7 +73,7 @@ func (d *watchdog) inspectWorker() bool {
 		return false
 	}
 	processCPUTime := getCPUTime()
-	count := w.finishedCount
+	count := w.finishedCount + w.runtime.GetLookAheadCount()
 	if d.settings.IsTimeLimitPerStep {
 		count += w.runtime.GetDeliveredCount()
 	}

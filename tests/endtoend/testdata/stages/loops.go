@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"os"
+	"syscall"
+	"time"
 
 	"github.com/gendry-freight/reprise"
 )
@@ -13,6 +15,7 @@ var (
 
 	loopPrograms = []reprise.Program{
 		reprise.NewProgram("listen", listen), reprise.NewProgram("amend", amend), reprise.NewProgram("crash", crash), reprise.NewProgram("retry", retry),
+		reprise.NewProgram("book-slowly", bookSlowly), reprise.NewProgram("echo", func(_ *reprise.Tx, leg int) (int, error) { return leg, nil }),
 	}
 )
 
@@ -52,4 +55,30 @@ func crash(tx *reprise.Tx, _ struct{}) (int, error) {
 func retry(tx *reprise.Tx, _ struct{}) (int, error) {
 	tx.StartOnAbort(reprise.FollowUp{Program: "retry"})
 	return 0, errors.New("the attempt has failed")
+}
+
+// bookSlowly computes at the end of the first stage, and in the second before it names the follow-up for that one.
+func bookSlowly(tx *reprise.Tx, _ struct{}) (int, error) {
+	if tx.GetStage() == 1 {
+		tx.StartOnAbort(reprise.FollowUp{Program: "echo", Input: 1})
+		useCPUTime()
+		return 1, tx.Continue("book-slowly", nil)
+	}
+	useCPUTime()
+	tx.StartOnAbort(reprise.FollowUp{Program: "echo", Input: 2})
+	proofs.Key(tx.ID()).Receive(tx)
+	return 2, nil
+}
+
+// useCPUTime uses 60% of the limit of a step.
+func useCPUTime() {
+	getCPUTime := func() time.Duration {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) //reprise:ignore
+		return time.Duration(usage.Utime.Nano())           //reprise:ignore
+	}
+	for start := getCPUTime(); getCPUTime()-start < 600*time.Millisecond; {
+		for range 1 << 20 {
+		}
+	}
 }
