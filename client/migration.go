@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
 
@@ -46,7 +47,7 @@ type MigrationReport struct {
 }
 
 // Migrate moves each open transaction that replays on the deployment id, which may be a unique prefix, to it.
-// After an error the report covers the completed chunks, and repeating the call is safe.
+// It begins again if shards move meanwhile. After an error the report covers the completed chunks, and repeating the call is safe.
 func (c *Client) Migrate(ctx context.Context, id string, options MigrateOptions) (MigrationReport, error) {
 	list, err := runCall(ctx, c, c.router.ListDeployments, &reprisev1.ListDeploymentsRequest{})
 	if err != nil {
@@ -85,25 +86,42 @@ func (c *Client) migrateTransactions(ctx context.Context, id string, options Mig
 			options.OnProgress(report)
 		}
 	}
-	var groups errgroup.Group
-	for _, groupIndex := range c.ListGroups() {
-		group := uint32(groupIndex)
-		groups.Go(func() error {
-			for cursor := ""; ; {
-				chunk, err := c.router.MigrateTransactions(ctx, &reprisev1.MigrateTransactionsRequest{
-					Group: group, Id: id, DryRun: options.DryRun, UnchangedTypes: options.UnchangedTypes, Cursor: cursor,
-				})
-				if err != nil {
-					return convertError(ctx, err)
-				}
-				addChunk(chunk)
-				cursor = chunk.Cursor
-				if cursor == "" {
-					return nil
-				}
-			}
-		})
+	// A transaction that moves can escape the scans of both its groups, so all must have had one shard map throughout.
+	err := c.router.RepeatUntilStable(ctx, func(shardMap *keyspace.ShardMap) error {
+		// A repetition finds again whatever has not left its deployment.
+		report.OtherProgramCount, report.FailedCount, report.Failures = 0, 0, nil
+		if options.DryRun {
+			report.MigratedCount = 0
+		}
+		var groups errgroup.Group
+		for _, group := range shardMap.ListGroups() {
+			request := &reprisev1.MigrateTransactionsRequest{Group: uint32(group), Id: id, DryRun: options.DryRun, UnchangedTypes: options.UnchangedTypes}
+			groups.Go(func() error { return c.migrateGroup(ctx, request, shardMap.GetEpoch(), addChunk) })
+		}
+		return groups.Wait()
+	})
+	if err != nil {
+		return report, convertError(ctx, err)
 	}
-	err := groups.Wait()
-	return report, err
+	return report, nil
+}
+
+// migrateGroup returns routing.ErrShardMoved unless the group of request has the shard map of epoch before and after its chunks.
+func (c *Client) migrateGroup(
+	ctx context.Context, request *reprisev1.MigrateTransactionsRequest, epoch uint64, addChunk func(*reprisev1.MigrateTransactionsResponse),
+) error {
+	if err := c.router.ConfirmEpoch(ctx, int(request.Group), epoch); err != nil {
+		return err
+	}
+	for {
+		chunk, err := c.router.MigrateTransactions(ctx, request)
+		if err != nil {
+			return err
+		}
+		addChunk(chunk)
+		request.Cursor = chunk.Cursor
+		if request.Cursor == "" {
+			return c.router.ConfirmEpoch(ctx, int(request.Group), epoch)
+		}
+	}
 }

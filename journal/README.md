@@ -566,3 +566,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Fault tests that had become weaker](weakened-fault-tests.md)
 - [Stored cursors of 0 skipped a retired group](zero-cursors-skipped-retired-group.md)
 - [A leader's crash took a healthy follower out of its group](follower-reloads-after-failover.md)
+- [A follow-up committed before the archive had its parent's abort](follow-up-precedes-archived-abort.md)
+- [A move or a conversion let a later message beat `Cancel`](cancellation-loses-its-cuts.md)
+- [`Cancel` overtook a publication on a topic that had just moved](cancel-overtakes-moved-topic.md)
+- [A successful migration missed a chain of follow-ups, and transactions that moved](migration-misses-chain-and-move.md)
+- [Two costly stages made an abort compensate the one that had committed](look-ahead-shares-cpu-limit.md)

@@ -22,7 +22,7 @@ writes if B's client has another job with the same input. The original must pay 
 So the window is a lag above 0.4 s. Above 10 s the restore is lossy, and clients cancel what they have replaced. `TestKnownIssueAbortDuringAnArchiveOutageIsUndone` shows it.
 
 An independent test found none of 4,678 reported aborts undone under load. It also found that a follow-up can commit 23 ms after the abort, before the cut has it.
-A client that infers the abort from that commit still needs `WaitForArchive`. That is open; delaying the follow-up's first step was not attempted.
+[Its first step now waits too](follow-up-precedes-archived-abort.md).
 
 **Cost.** An abort is reported one or two epochs of 25 ms and an upload later: `Cancel` took 37-58 ms in 14 runs on a busy machine, with one group and a local directory. A group with frequent aborts uploads 40 segments per second.
 

@@ -391,10 +391,38 @@ func (r *caseRun) pauseDeployment() {
 		r.startRequest(client.StartRequest{ID: "@" + name, Program: pausedScriptName, Input: "select channel:#" + name + "; fetch idempotent now"})
 		r.requireWait("@"+name, "message")
 	}
+	for _, name := range r.listPendingCancellations() {
+		r.startRequest(client.StartRequest{ID: "@" + name, Program: pausedScriptName, Input: "select channel:#" + name + "'; select channel:#last" + name + "'"})
+		r.requireWait("@"+name, "message")
+	}
 	_, err := r.client.PauseDeployment(r.ctx, r.recording.PausedDeployment)
 	r.requireNoError(err)
 	r.sendMessage("#due", "early")
 	r.requireWait("@due", "pause")
+	for _, name := range r.listPendingCancellations() {
+		r.sendMessage("#"+name+"'", "first")
+		if name == "earlier" {
+			r.sendMessage("#last"+name+"'", name)
+		}
+		r.requireNoError(r.client.CancelAsync(r.ctx, r.expandNames("@"+name), func(client.WriteResult, error) {}))
+		r.pollUntilNoError(func() error {
+			if !r.lookUpTransaction("@" + name).CancellationPending {
+				return fmt.Errorf("%s has no pending cancellation", name)
+			}
+			return nil
+		})
+		if name == "later" {
+			r.sendMessage("#last"+name+"'", name)
+		}
+	}
+}
+
+// listPendingCancellations names the paused transactions whose last message is earlier or later than their cancellation.
+func (r *caseRun) listPendingCancellations() []string {
+	if r.recording.FormatVersion < 5 { // Those releases bound the time of a cancellation.
+		return nil
+	}
+	return []string{"earlier", "later"}
 }
 
 func (r *caseRun) resumeDeployment() {
@@ -405,6 +433,9 @@ func (r *caseRun) resumeDeployment() {
 	r.requireNoError(err)
 	r.requireOutcome("@due", "early paid")
 	r.requireOutcome("@suspended", "late paid")
+	for _, name := range r.listPendingCancellations() {
+		r.requireOutcome("@"+name, map[string]string{"earlier": "first earlier", "later": "aborted:cancelled"}[name])
+	}
 }
 
 func (r *caseRun) startPayment() {

@@ -96,3 +96,20 @@ func TestUnmountedArchiveIsNotTakenForAbandoned(t *testing.T) {
 		t.Error("the group pays without its archive, which is not marked as abandoned")
 	}
 }
+
+// With one group, an abort ends in the entry that knows it to be archived.
+func TestFollowUpEndsOnlyAfterTheArchiveHasTheAbort(t *testing.T) {
+	t.Parallel()
+	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + t.TempDir()})
+	d.requireCommand(true, "", "deploy", buildTestProgram(t, "stages", "").path)
+	for number := range 5 {
+		id := fmt.Sprint("occupant-", number)
+		d.startTransaction(id, "occupy", []string{id})
+		_, err := d.client.Cancel(d.ctx, id)
+		d.requireNoError(err)
+		parent := d.requireOutcome(id, "cancelled")
+		if followUp := d.requireOutcome(parent.FollowUpID, ""); followUp.EndTimeMicros < parent.EndTimeMicros {
+			t.Errorf("the follow-up has ended at %v, and the abort of its parent only at %v", followUp.EndTimeMicros, parent.EndTimeMicros)
+		}
+	}
+}

@@ -51,7 +51,12 @@ func (c stageCluster) checkCrashOfNextStage() {
 func (c stageCluster) checkMigrationOfRetries() {
 	c.startTransaction("attempt", "retry", nil)
 	c.requireCommand(true, "", "deploy", c.second.path)
-	report, err := c.client.Migrate(c.ctx, c.second.id, client.MigrateOptions{})
+	c.requireNoUnreportedRetry(client.MigrateOptions{})
+}
+
+// requireNoUnreportedRetry migrates to the second release, and then pauses both.
+func (c stageCluster) requireNoUnreportedRetry(options client.MigrateOptions) {
+	report, err := c.client.Migrate(c.ctx, c.second.id, options)
 	c.requireNoError(err)
 	c.requireCommand(true, "", "deployment", "pause", c.first.id)
 	c.requireCommand(true, "", "deployment", "pause", c.second.id)
@@ -59,4 +64,15 @@ func (c stageCluster) checkMigrationOfRetries() {
 	if count := c.countListed(filter); count > 0 && report.FailedCount == 0 {
 		c.Errorf("%d attempts stay on the first release after a migration without failures", count)
 	}
+}
+
+// The end of the first stage and the beginning of the second exceed the CPU limit only together.
+func TestAbortAfterACostlyStageDoesNotCompensateIt(t *testing.T) {
+	t.Parallel()
+	c := startStageCluster(t, 1)
+	c.startTransaction("costly", "book-slowly", nil)
+	c.waitForState("costly", "has continued", func(found client.Transaction) bool { return found.Stage == 2 })
+	_, err := c.client.Terminate(c.ctx, "costly")
+	c.requireNoError(err)
+	c.requireResult(c.requireOutcome("costly", abortcode.Terminated).FollowUpID, "2")
 }

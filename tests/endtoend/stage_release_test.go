@@ -2,15 +2,18 @@ package endtoend
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -120,4 +123,47 @@ func TestLaterStageGetsAMessageThatPrecededTheFirst(t *testing.T) {
 	c = openCluster(postdatedNode)
 	c.sendProof("shipment", "second")
 	c.requireResult("shipment", "true")
+}
+
+// startOrders starts transactions in group 0 that stay open.
+func (c stageCluster) startOrders(count int) (ids []string) {
+	var starts []client.StartRequest
+	ids = listIDsInGroup("order", 0, count)
+	for _, id := range ids {
+		starts = append(starts, client.StartRequest{ID: id, Program: "order"})
+	}
+	c.programs.startAll(starts...)
+	return ids
+}
+
+// The scan of the deadlines of the orders needs several chunks, between which the chain moves on.
+func TestMigrationAmongManyTransactionsMovesOrReportsAChainOfFollowUps(t *testing.T) {
+	t.Parallel()
+	c := startStageCluster(t, 1)
+	c.startTransaction("attempt", "retry", nil)
+	c.requireCommand(true, "", "deploy", c.second.path)
+	c.startOrders(4200)
+	c.requireNoUnreportedRetry(client.MigrateOptions{OnProgress: func(client.MigrationReport) { time.Sleep(100 * time.Millisecond) }})
+}
+
+func TestMigrationFindsATransactionThatMovesBetweenItsChunks(t *testing.T) {
+	t.Parallel()
+	c := startStageCluster(t, 2)
+	c.startOrders(1100)
+	id := listIDsInGroup("last", 0, 1)[0]
+	c.startTransaction(id, "order", nil)
+	c.requireCommand(true, "", "deploy", c.second.path)
+	moveShard := sync.OnceFunc(func() {
+		c.runClusterCommand(true, "Group 1 has", "move", fmt.Sprint(keyspace.GetTransactionShard(id)), "1")
+	})
+	report, err := c.client.Migrate(c.ctx, c.second.id, client.MigrateOptions{OnProgress: func(report client.MigrationReport) {
+		if report.MigratedCount > 0 {
+			moveShard()
+		}
+	}})
+	c.requireNoError(err)
+	c.requireMovedOrReported(client.MigrationReport{}, id, id)
+	if report.MigratedCount != 1101 || report.FailedCount != 0 {
+		t.Errorf("the migration has moved %d transactions and failed for %d, expected 1101 and 0", report.MigratedCount, report.FailedCount)
+	}
 }

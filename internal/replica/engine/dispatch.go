@@ -127,7 +127,7 @@ func (s *State) handleTimer(timer timers.Timer) {
 	case timers.QuarantinedRequest:
 		s.home.RepeatQuarantinedRequest(subject, operationID)
 	case timers.ImportedCancellation:
-		s.home.RepeatCancellation(subject, operationID == 1)
+		s.home.RepeatCancellation(subject)
 
 	case timers.Wait:
 		s.participant.ExpireWait(subject, operationID)

@@ -77,7 +77,7 @@ func describeDurableState(s *State) (lines []string) {
 	addLine := func(values ...any) { lines = append(lines, fmt.Sprintln(values...)) }
 	root := proto.CloneOf(s.shared.Root)
 	root.Upgrade, root.Streams, root.OutputHash, root.FirstAwaitedMark = nil, nil, 0, 0
-	root.CancellationCount, root.NextTimerQueue, root.MonotonicTimerCount = 0, 0, 0
+	root.NextTimerQueue, root.MonotonicTimerCount = 0, 0
 	addLine(root)
 	describeMessage := func(m *channel.StoredMessage) {
 		stored := proto.CloneOf(&m.StoredMessage)
@@ -105,9 +105,11 @@ func describeDurableState(s *State) (lines []string) {
 	}
 	getTransactions(s).ScanShard(tables.AllShards, func(t *home.Transaction) {
 		stored := proto.CloneOf(&t.Transaction)
-		stored.Cancellation, stored.DeadlineExtensions = nil, nil
-		isCancelling := t.Cancellation.GetIsRequested() || s.timers.Contains(timers.New(0, timers.ImportedCancellation, 1, t.Number))
-		addLine(t.Number, stored, isCancelling, s.timers.FindDueTime(timers.New(0, timers.Deadline, 0, t.Number)))
+		stored.DeadlineExtensions = nil
+		if stored.Cancellation != nil {
+			stored.Cancellation.Sequence = 0
+		}
+		addLine(t.Number, stored, s.timers.FindDueTime(timers.New(0, timers.Deadline, 0, t.Number)))
 		describeHolds(s.home.PeekParticipation(t.Number))
 	})
 	s.registry.Find("holds.participations").(*tables.RecordTable[holds.RemoteParticipation, *holds.RemoteParticipation]).ScanShard(tables.AllShards, func(p *holds.RemoteParticipation) { describeHolds(&p.Participation) })
@@ -215,7 +217,11 @@ func TestRowsCoverEveryField(t *testing.T) {
 		{&enginepb.Deployment{}, &exportpb.Deployment{}, "paused open_transaction_count held_transaction_count"},
 		{&enginepb.Restoration{}, &exportpb.Restoration{}, "predecessors"},
 		{&enginepb.HeldEndpoint{}, &exportpb.HeldEndpoint{}, ""},
-		{&enginepb.Transaction{}, &exportpb.Transaction{}, "duration phase runnable ending cancellation deadline_extensions scan_number"},
+		{&enginepb.Transaction{}, &exportpb.Transaction{}, "duration phase runnable ending deadline_extensions scan_number awaits_archived_abort"},
+		{&enginepb.Cancellation{}, &exportpb.Cancellation{}, "sequence"},
+		{&enginepb.AwaitedOperation{}, &exportpb.AwaitedOperation{}, ""},
+		{&enginepb.GroupCut{}, &exportpb.GroupCut{}, ""},
+		{&enginepb.MessageContent{}, &exportpb.Message{}, ""},
 		{&enginepb.PendingOperation{}, &exportpb.PendingOperation{}, "claimed monotonic_timeout_time"},
 		{&enginepb.StoredMessage{}, &exportpb.Message{}, "content listed origin_sequence sequence_offset waking is_prepared awaits_owner retention"},
 	} {

@@ -267,7 +267,7 @@ func (c *cluster) requireNoLeak() {
 		state.registry.FlushRecords()
 		getTransactions(state).ScanRecords(func(t *home.Transaction) { c.Errorf("group %d has the open transaction %v", group, t) })
 		for _, container := range state.registry.ListStored() {
-			describesPastMoves := container.Name == "handover.copiedHistories" || container.Name == "channel.movedShards"
+			describesPastMoves := container.Name == "handover.copiedHistories"
 			if container.GetHash() != 0 && !describesPastMoves {
 				c.Errorf("group %d: container %s is not empty", group, container.Name)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 )
 
 // An import is a pure function from the rows of export.proto to a state. It derives all counts, indexes, timers, locks and
@@ -21,13 +22,14 @@ import (
 // State is unusable after an error.
 func (s *State) Import(readBatches func(add func(*exportpb.Batch) error) error) (err error) {
 	var header *exportpb.Header
+	cuts := &cutIndex{shared: s.shared}
 	err = readBatches(func(batch *exportpb.Batch) (err error) {
 		defer recoverImportFailure(&err)
 		if header == nil {
 			header = batch.Header
 			return s.importHeader(header)
 		}
-		return s.importRows(batch, header.FormatVersion)
+		return s.importRows(batch, header.FormatVersion, cuts)
 	})
 	if err != nil {
 		return err
@@ -83,14 +85,17 @@ func (s *State) importHeader(header *exportpb.Header) error {
 }
 
 // importRows treats batch as one entry, so that the memory of its records is reused.
-func (s *State) importRows(batch *exportpb.Batch, formatVersion uint32) error {
+func (s *State) importRows(batch *exportpb.Batch, formatVersion uint32, cuts *cutIndex) error {
 	s.beginEntry()
 	for _, row := range batch.Values {
 		s.participant.ImportValue(row)
 	}
 	applyEach(s, batch.QuarantinedKeys, s.participant.ImportQuarantinedKey)
 	applyEach(s, batch.Messages, s.channel.ImportMessage)
-	applyPrefetched(s, batch.Transactions, s.home.PrefetchImport, func(row *exportpb.Transaction) { s.home.ImportTransaction(row, formatVersion) })
+	if formatVersion < home.FirstVersionWithCuts {
+		cuts.addMessages(batch.Messages)
+	}
+	applyPrefetched(s, batch.Transactions, s.home.PrefetchImport, func(row *exportpb.Transaction) { s.home.ImportTransaction(row, formatVersion, cuts.findCut) })
 	applyEach(s, batch.Participations, s.participant.ImportParticipation)
 	applyEach(s, batch.Subscriptions, s.channel.ImportSubscription)
 	applyEach(s, batch.Subscribers, s.channel.ImportSubscriber)

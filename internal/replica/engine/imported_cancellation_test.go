@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,48 +10,90 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// sendBehindPendingCancellation returns the outcome of a transaction whose last message follows its cancellation, while
-// that awaits a step.
-func sendBehindPendingCancellation(t *testing.T, convertsState bool) (outcome string) {
-	c := newPlacementCluster(t, 2)
-	earlierKey, laterKey := c.findKey("earlier", 0), c.findKey("later", 0)
-	id := c.runBody(0, func(tx *reprise.Tx) error {
-		orderChannel.Key(earlierKey).Receive(tx)
-		orderChannel.Key(laterKey).Receive(tx)
-		return nil
-	})
-	var withheldSteps []*enginepb.Step
-	runRoundsWithoutSteps := func() {
-		for range 4 {
-			c.time += time.Millisecond.Microseconds()
-			c.runRound()
-			withheldSteps, c.next[0].Steps = append(withheldSteps, c.next[0].Steps...), nil
-		}
-	}
-	c.sendOrder(keyspace.Channel, earlierKey, "sender")
-	c.next[0].Cancellations = []string{id}
-	runRoundsWithoutSteps()
-	c.sendOrder(keyspace.Channel, laterKey, "sender")
-	runRoundsWithoutSteps()
-	c.requireOutcome(id, "")
-	c.next[0].Steps = withheldSteps
-	if convertsState {
-		c.convertStates(func(*exportpb.Batch) {})
-	}
-	c.advanceTime(time.Second)
-	return c.outcomes[id]
+// stepWithholder runs rounds in which no step is applied.
+type stepWithholder struct {
+	placementCluster
+	steps map[int][]*enginepb.Step
 }
 
-func TestKnownIssueConversionOrdersALaterMessageBeforeACancellation(t *testing.T) {
-	if outcome := sendBehindPendingCancellation(t, false); outcome != abortcode.Cancelled {
-		t.Fatalf("the outcome without a conversion is %q, expected %q", outcome, abortcode.Cancelled)
+func newStepWithholder(c placementCluster) stepWithholder {
+	return stepWithholder{c, map[int][]*enginepb.Step{}}
+}
+
+func (w stepWithholder) runRounds(count int) {
+	for range count {
+		w.time += time.Millisecond.Microseconds()
+		w.runRound()
+		for group, next := range w.next {
+			w.steps[group], next.Steps = append(w.steps[group], next.Steps...), nil
+		}
 	}
-	var violation error
-	if sendBehindPendingCancellation(t, true) == "committed" {
-		violation = errors.New("the transaction has committed with a message that followed its cancellation")
+}
+
+func (w stepWithholder) moveKey(key string, target int) {
+	for w.requestMoves(map[int]int{keyspace.GetTransactionShard(key): target}); w.hasUnfinishedMove(); {
+		w.runRounds(1)
 	}
-	testkit.ExpectFailure(t, violation)
+	w.runRounds(4)
+}
+
+func (w stepWithholder) releaseSteps() {
+	for group, next := range w.next {
+		next.Steps = w.steps[group]
+	}
+}
+
+// convertToVersion5 leaves only the time of each cancellation, and no origin.
+func convertToVersion5(rows *exportpb.Batch) {
+	rows.Header.FormatVersion = 5
+	for _, row := range rows.Transactions {
+		row.CancellationRequestTime, row.Cancellation = row.Cancellation.GetStartTime(), nil
+	}
+	for _, row := range rows.Messages {
+		row.Origin = 0
+	}
+}
+
+// The cancellation has the cut of owner, and awaits a step during the conversion.
+func testCancellationAcrossConversion(t *testing.T, kind keyspace.Kind, owner int, isMessageEarlier bool, edit func(*exportpb.Batch)) {
+	c := newStepWithholder(newPlacementCluster(t, 2))
+	firstKey, secondKey := c.findKey("first", owner), c.findKey("second", owner)
+	id := c.runBody(0, func(tx *reprise.Tx) error {
+		orderChannel.Key(firstKey).Receive(tx)
+		getOrderReceiver(kind, secondKey).Receive(tx)
+		return nil
+	})
+	expected := "committed"
+	if isMessageEarlier {
+		c.sendOrder(kind, secondKey, "sender")
+	}
+	c.sendOrder(keyspace.Channel, firstKey, "sender")
+	c.next[0].Cancellations = []string{id}
+	c.runRounds(4)
+	if !isMessageEarlier {
+		expected = abortcode.Cancelled
+		c.sendOrder(kind, secondKey, "sender")
+	}
+	c.runRounds(4)
+	c.requireOutcome(id, "")
+	c.convertStates(edit)
+	c.advanceTime(time.Second)
+	c.requireOutcome(id, expected)
+}
+
+func TestConversionKeepsTheOrderOfMessagesAndACancellation(t *testing.T) {
+	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
+		for _, isMessageEarlier := range []bool{true, false} {
+			t.Run(fmt.Sprintf("kind=%v,isMessageEarlier=%t", kind, isMessageEarlier), func(t *testing.T) {
+				testCancellationAcrossConversion(t, kind, 0, isMessageEarlier, func(*exportpb.Batch) {})
+				testCancellationAcrossConversion(t, kind, 1, isMessageEarlier, func(*exportpb.Batch) {})
+				testCancellationAcrossConversion(t, kind, 0, isMessageEarlier, convertToVersion5)
+				if isMessageEarlier {
+					testCancellationAcrossConversion(t, kind, 1, true, convertToVersion5)
+				}
+			})
+		}
+	}
 }

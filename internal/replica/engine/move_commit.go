@@ -44,9 +44,6 @@ func (r movedRows) CommitMove(commit *handover.Commit) {
 			})
 		})
 	}
-	if int(move.Target) != s.shared.Group {
-		s.channel.RecordMove(move, commit.Export.PublicationSequence)
-	}
 	applyPrefetched(s, commit.Export.MovedHolds, func(batch []*enginepb.MovedHolds) {
 		for _, moved := range batch {
 			s.home.AddPrefetch(moved.Transaction)
@@ -57,7 +54,6 @@ func (r movedRows) CommitMove(commit *handover.Commit) {
 
 func (s *State) adoptRows(commit *handover.Commit) {
 	s.handover.TranslateRows(commit)
-	s.channel.RecordMove(commit.Move, commit.Export.PublicationSequence) // The adopted waiters may be granted a message at once.
 	for _, grant := range commit.Export.Grants {
 		s.exchange.AddDiverted(grant)
 	}
@@ -83,9 +79,6 @@ func (s *State) adoptRows(commit *handover.Commit) {
 			s.participant.AdoptHolds(s.holds.ModifyOrCreateParticipation(core.NewReference(int(row.Home), row.Number)), row.Holds)
 		})
 	}
-	applyEach(s, commit.Export.Cancellations, func(moved *enginepb.MovedCancellation) {
-		s.home.AdoptCancellation(commit.TranslateNumber(moved.Transaction), moved.Cancellation)
-	})
 }
 
 func (r movedRows) ResumeTransactions(commit *handover.Commit) {

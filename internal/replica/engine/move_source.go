@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
@@ -106,11 +104,6 @@ func (r movedRows) ExportMove(move *enginepb.Move, send func(*exportpb.Batch)) (
 			return
 		}
 		numbers = append(numbers, p.Number)
-		if c := p.Transaction.Cancellation; c != nil && len(c.Awaited) == 0 {
-			c = proto.CloneOf(c)
-			c.Cuts = nil // A recently added target does not know which shards have moved since them.
-			target.Cancellations = append(target.Cancellations, &enginepb.MovedCancellation{Transaction: p.Number, Cancellation: c})
-		}
 	})
 	if err := s.checkReservedAmounts(reservedAmounts); err != nil {
 		return nil, err

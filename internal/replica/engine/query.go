@@ -336,9 +336,9 @@ func (s *State) ListUnresolvedRequests(first uint64) (page home.UnresolvedPage) 
 // BeginScan is [home.State.BeginScan].
 func (s *State) BeginScan() home.ScanCursor { return s.home.BeginScan() }
 
-// ContinueScanAfter is [home.State.ContinueScanAfter].
-func (s *State) ContinueScanAfter(cursor *home.ScanCursor, previousLastNumber uint64, timerLimit int, visit func(*home.Transaction) bool) (isComplete bool) {
-	return s.home.ContinueScanAfter(cursor, previousLastNumber, timerLimit, visit)
+// FindNextFollowUp is [home.State.FindNextFollowUp].
+func (s *State) FindNextFollowUp(firstNumber uint64) (t *home.Transaction, scanNumber uint64) {
+	return s.home.FindNextFollowUp(firstNumber)
 }
 
 // ContinueScan is [home.State.ContinueScan].

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -29,6 +30,15 @@ func CallLeaderInEpoch[Client, Response any](ctx context.Context, r *Router, gro
 	})
 }
 
+// ConfirmEpoch returns nil once the leader of group has confirmed that it has the shard map of epoch. The error may be ErrShardMoved.
+func (r *Router) ConfirmEpoch(ctx context.Context, group int, epoch uint64) error {
+	_, err := CallLeaderInEpoch(ctx, r, group, epoch, reprisev1connect.NewRepriseServiceClient,
+		func(ctx context.Context, leader reprisev1connect.RepriseServiceClient) (*reprisev1.Topology, error) {
+			return leader.GetTopology(ctx, &reprisev1.GetTopologyRequest{})
+		})
+	return err
+}
+
 // RepeatUntilStable calls list with the present shard map until its error is not ErrShardMoved.
 func (r *Router) RepeatUntilStable(ctx context.Context, list func(*keyspace.ShardMap) error) error {
 	r.RefreshShardMap(ctx)
@@ -45,5 +55,5 @@ func (r *Router) RepeatUntilStable(ctx context.Context, list func(*keyspace.Shar
 // NewMovedListError returns the error of a list that could omit or repeat a row.
 func NewMovedListError() *reprisev1.Error {
 	return reprisev1.NewError(rpc.FailedPrecondition,
-		"shards have moved since the list began; begin it again after the resize, or after 'reprise cluster resize --pause'")
+		"shards have moved since the scan began; begin it again after the resize, or after 'reprise cluster resize --pause'")
 }

@@ -76,11 +76,7 @@ func (r *Router) ConfirmShardMap(ctx context.Context) bool {
 
 func (r *Router) confirmInGroup(ctx context.Context, group int) bool {
 	for {
-		_, err := CallLeaderInEpoch(ctx, r, group, r.GetShardMap().GetEpoch(), reprisev1connect.NewRepriseServiceClient,
-			func(ctx context.Context, leader reprisev1connect.RepriseServiceClient) (*reprisev1.Topology, error) {
-				return leader.GetTopology(ctx, &reprisev1.GetTopologyRequest{})
-			})
-		if !errors.Is(err, ErrShardMoved) {
+		if err := r.ConfirmEpoch(ctx, group, r.GetShardMap().GetEpoch()); !errors.Is(err, ErrShardMoved) {
 			return err == nil && !r.GetShardMap().IsRemoved(group)
 		}
 	}

@@ -149,7 +149,9 @@ type AwaitedOperation struct {
 	// The SELECT has the timeout 0, so no answer is late.
 	IsPoll bool `protobuf:"varint,4,opt,name=is_poll,json=isPoll,proto3" json:"is_poll,omitempty"`
 	// Empty unless a case is on a topic: the encoded cases, which include all of that kind.
-	Cases         []byte `protobuf:"bytes,5,opt,name=cases,proto3" json:"cases,omitempty"`
+	Cases []byte `protobuf:"bytes,5,opt,name=cases,proto3" json:"cases,omitempty"`
+	// The epoch of the shard map by which the owners of those topics were chosen.
+	ShardMapEpoch uint64 `protobuf:"varint,6,opt,name=shard_map_epoch,json=shardMapEpoch,proto3" json:"shard_map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,7 +221,15 @@ func (x *AwaitedOperation) GetCases() []byte {
 	return nil
 }
 
-// GroupCut is the position of a group's log at the first check of a cancellation. Later messages are late.
+func (x *AwaitedOperation) GetShardMapEpoch() uint64 {
+	if x != nil {
+		return x.ShardMapEpoch
+	}
+	return 0
+}
+
+// GroupCut is the position of a group's log at the first check of a cancellation. The messages that it accepts later are late,
+// wherever they move.
 type GroupCut struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -369,13 +379,14 @@ const file_reprise_engine_v1_cancellation_proto_rawDesc = "" +
 	"\aawaited\x18\x06 \x03(\v2#.reprise.engine.v1.AwaitedOperationR\aawaited\x12/\n" +
 	"\x04cuts\x18\a \x03(\v2\x1b.reprise.engine.v1.GroupCutR\x04cuts\x12)\n" +
 	"\x10early_operations\x18\b \x03(\rR\x0fearlyOperations\x12(\n" +
-	"\x10idle_stage_count\x18\t \x01(\rR\x0eidleStageCount\"\x99\x01\n" +
+	"\x10idle_stage_count\x18\t \x01(\rR\x0eidleStageCount\"\xc1\x01\n" +
 	"\x10AwaitedOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +
 	"\x10unchecked_groups\x18\x02 \x03(\rR\x0funcheckedGroups\x12\x1b\n" +
 	"\tis_select\x18\x03 \x01(\bR\bisSelect\x12\x17\n" +
 	"\ais_poll\x18\x04 \x01(\bR\x06isPoll\x12\x14\n" +
-	"\x05cases\x18\x05 \x01(\fR\x05cases\"\x85\x01\n" +
+	"\x05cases\x18\x05 \x01(\fR\x05cases\x12&\n" +
+	"\x0fshard_map_epoch\x18\x06 \x01(\x04R\rshardMapEpoch\"\x85\x01\n" +
 	"\bGroupCut\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x121\n" +

@@ -170,6 +170,11 @@ func (m *AwaitedOperation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShardMapEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardMapEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Cases) > 0 {
 		i -= len(m.Cases)
 		copy(dAtA[i:], m.Cases)
@@ -408,6 +413,9 @@ func (m *AwaitedOperation) SizeVT() (n int) {
 	l = len(m.Cases)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ShardMapEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardMapEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -965,6 +973,25 @@ func (m *AwaitedOperation) UnmarshalVT(dAtA []byte) error {
 				m.Cases = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardMapEpoch", wireType)
+			}
+			m.ShardMapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardMapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1747,6 +1774,25 @@ func (m *AwaitedOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Cases = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardMapEpoch", wireType)
+			}
+			m.ShardMapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardMapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1034,8 +1034,7 @@ type MoveExport struct {
 	// The remaining fields are for the target.
 	MonotonicTime int64 `protobuf:"varint,3,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
 	// Diverted grants of moving keys, which the target sends in the source's place.
-	Grants        []*DivertedMessage   `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
-	Cancellations []*MovedCancellation `protobuf:"bytes,6,rep,name=cancellations,proto3" json:"cancellations,omitempty"`
+	Grants        []*DivertedMessage `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1101,13 +1100,6 @@ func (x *MoveExport) GetMonotonicTime() int64 {
 func (x *MoveExport) GetGrants() []*DivertedMessage {
 	if x != nil {
 		return x.Grants
-	}
-	return nil
-}
-
-func (x *MoveExport) GetCancellations() []*MovedCancellation {
-	if x != nil {
-		return x.Cancellations
 	}
 	return nil
 }
@@ -1236,64 +1228,11 @@ func (x *DivertedMessage) GetContent() []byte {
 	return nil
 }
 
-// MovedCancellation is a cancellation of a moving transaction whose checks are complete.
-type MovedCancellation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Cancellation  *Cancellation          `protobuf:"bytes,2,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MovedCancellation) Reset() {
-	*x = MovedCancellation{}
-	mi := &file_reprise_engine_v1_handover_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MovedCancellation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MovedCancellation) ProtoMessage() {}
-
-func (x *MovedCancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_handover_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MovedCancellation.ProtoReflect.Descriptor instead.
-func (*MovedCancellation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_handover_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *MovedCancellation) GetTransaction() uint64 {
-	if x != nil {
-		return x.Transaction
-	}
-	return 0
-}
-
-func (x *MovedCancellation) GetCancellation() *Cancellation {
-	if x != nil {
-		return x.Cancellation
-	}
-	return nil
-}
-
 var File_reprise_engine_v1_handover_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_handover_proto_rawDesc = "" +
 	"\n" +
-	" reprise/engine/v1/handover.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\"\x96\x01\n" +
+	" reprise/engine/v1/handover.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\"\x96\x01\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12\x16\n" +
@@ -1379,7 +1318,7 @@ const file_reprise_engine_v1_handover_proto_rawDesc = "" +
 	"\x04time\x18\f \x01(\x03R\x04time\x12\x14\n" +
 	"\x05pause\x18\r \x01(\x03R\x05pause\x12\x1b\n" +
 	"\trow_count\x18\x0e \x01(\x04R\browCount\x12^\n" +
-	"\x16precopied_transactions\x18\x0f \x03(\v2'.reprise.engine.v1.PrecopiedTransactionR\x15precopiedTransactions\"\xd2\x02\n" +
+	"\x16precopied_transactions\x18\x0f \x03(\v2'.reprise.engine.v1.PrecopiedTransactionR\x15precopiedTransactions\"\x86\x02\n" +
 	"\n" +
 	"MoveExport\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\x04R\ftransactions\x12>\n" +
@@ -1387,8 +1326,7 @@ const file_reprise_engine_v1_handover_proto_rawDesc = "" +
 	"movedHolds\x121\n" +
 	"\x14publication_sequence\x18\x04 \x01(\x04R\x13publicationSequence\x12%\n" +
 	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\x12:\n" +
-	"\x06grants\x18\x05 \x03(\v2\".reprise.engine.v1.DivertedMessageR\x06grants\x12J\n" +
-	"\rcancellations\x18\x06 \x03(\v2$.reprise.engine.v1.MovedCancellationR\rcancellations\"\xa9\x01\n" +
+	"\x06grants\x18\x05 \x03(\v2\".reprise.engine.v1.DivertedMessageR\x06grants\"\xa9\x01\n" +
 	"\n" +
 	"MovedHolds\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1e\n" +
@@ -1399,10 +1337,7 @@ const file_reprise_engine_v1_handover_proto_rawDesc = "" +
 	"\x13has_remaining_holds\x18\x04 \x01(\bR\x11hasRemainingHolds\"I\n" +
 	"\x0fDivertedMessage\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\x04R\treference\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"z\n" +
-	"\x11MovedCancellation\x12 \n" +
-	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12C\n" +
-	"\fcancellation\x18\x02 \x01(\v2\x1f.reprise.engine.v1.CancellationR\fcancellation*\x9f\x01\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent*\x9f\x01\n" +
 	"\tMovePhase\x12\x1a\n" +
 	"\x16MOVE_PHASE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12MOVE_PHASE_PLANNED\x10\x01\x12\x17\n" +
@@ -1437,7 +1372,7 @@ func file_reprise_engine_v1_handover_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_handover_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_engine_v1_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_reprise_engine_v1_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_reprise_engine_v1_handover_proto_goTypes = []any{
 	(MovePhase)(0),               // 0: reprise.engine.v1.MovePhase
 	(HandoverKind)(0),            // 1: reprise.engine.v1.HandoverKind
@@ -1453,9 +1388,7 @@ var file_reprise_engine_v1_handover_proto_goTypes = []any{
 	(*MoveExport)(nil),           // 11: reprise.engine.v1.MoveExport
 	(*MovedHolds)(nil),           // 12: reprise.engine.v1.MovedHolds
 	(*DivertedMessage)(nil),      // 13: reprise.engine.v1.DivertedMessage
-	(*MovedCancellation)(nil),    // 14: reprise.engine.v1.MovedCancellation
-	(*ShardMap)(nil),             // 15: reprise.engine.v1.ShardMap
-	(*Cancellation)(nil),         // 16: reprise.engine.v1.Cancellation
+	(*ShardMap)(nil),             // 14: reprise.engine.v1.ShardMap
 }
 var file_reprise_engine_v1_handover_proto_depIdxs = []int32{
 	7,  // 0: reprise.engine.v1.Handover.progress:type_name -> reprise.engine.v1.MoveProgress
@@ -1470,17 +1403,15 @@ var file_reprise_engine_v1_handover_proto_depIdxs = []int32{
 	2,  // 9: reprise.engine.v1.HandoverMessage.move:type_name -> reprise.engine.v1.Move
 	0,  // 10: reprise.engine.v1.HandoverMessage.phase:type_name -> reprise.engine.v1.MovePhase
 	11, // 11: reprise.engine.v1.HandoverMessage.move_export:type_name -> reprise.engine.v1.MoveExport
-	15, // 12: reprise.engine.v1.HandoverMessage.shard_map:type_name -> reprise.engine.v1.ShardMap
+	14, // 12: reprise.engine.v1.HandoverMessage.shard_map:type_name -> reprise.engine.v1.ShardMap
 	5,  // 13: reprise.engine.v1.HandoverMessage.precopied_transactions:type_name -> reprise.engine.v1.PrecopiedTransaction
 	12, // 14: reprise.engine.v1.MoveExport.moved_holds:type_name -> reprise.engine.v1.MovedHolds
 	13, // 15: reprise.engine.v1.MoveExport.grants:type_name -> reprise.engine.v1.DivertedMessage
-	14, // 16: reprise.engine.v1.MoveExport.cancellations:type_name -> reprise.engine.v1.MovedCancellation
-	16, // 17: reprise.engine.v1.MovedCancellation.cancellation:type_name -> reprise.engine.v1.Cancellation
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_handover_proto_init() }
@@ -1488,7 +1419,6 @@ func file_reprise_engine_v1_handover_proto_init() {
 	if File_reprise_engine_v1_handover_proto != nil {
 		return
 	}
-	file_reprise_engine_v1_cancellation_proto_init()
 	file_reprise_engine_v1_configuration_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1496,7 +1426,7 @@ func file_reprise_engine_v1_handover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_handover_proto_rawDesc), len(file_reprise_engine_v1_handover_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

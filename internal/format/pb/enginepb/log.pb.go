@@ -1286,7 +1286,9 @@ type MessageContent struct {
 	Payload    []byte                 `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
 	Attributes []*programpb.Attribute `protobuf:"bytes,5,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	// The key is the ID of the only transaction that can receive the message. Its TTL counts as a default one.
-	HasRecipient  bool `protobuf:"varint,6,opt,name=has_recipient,json=hasRecipient,proto3" json:"has_recipient,omitempty"`
+	HasRecipient bool `protobuf:"varint,6,opt,name=has_recipient,json=hasRecipient,proto3" json:"has_recipient,omitempty"`
+	// In a copy and after a move: the reference of the group that has accepted it, and of its sequence or publication sequence there.
+	Origin        uint64 `protobuf:"varint,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1363,13 @@ func (x *MessageContent) GetHasRecipient() bool {
 		return x.HasRecipient
 	}
 	return false
+}
+
+func (x *MessageContent) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
 }
 
 // Chunk is a unit of the ordered stream from one group to another.
@@ -1523,7 +1532,7 @@ type GroupMessage struct {
 	TimeToDeadline int64 `protobuf:"varint,22,opt,name=time_to_deadline,json=timeToDeadline,proto3" json:"time_to_deadline,omitempty"`
 	// ANSWER.
 	Choice *programpb.Choice `protobuf:"bytes,7,opt,name=choice,proto3" json:"choice,omitempty"`
-	// The ANSWER that grants a message: the position that is compared with GroupCut.sequence.
+	// The ANSWER that grants a message: its MessageContent.origin, also without a move, which is compared with a GroupCut.
 	// COMMIT and ABORT: the number of the transaction that inherits the reservations of the KEEP effects.
 	Sequence uint64 `protobuf:"varint,14,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// CHECK and CHECKED.
@@ -2481,7 +2490,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\tconsumers\x18\x03 \x01(\rR\tconsumers\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12%\n" +
 	"\x0econtent_digest\x18\x05 \x01(\x06R\rcontentDigest\x121\n" +
-	"\x14publication_sequence\x18\x06 \x01(\x04R\x13publicationSequence\"\xd0\x01\n" +
+	"\x14publication_sequence\x18\x06 \x01(\x04R\x13publicationSequence\"\xe8\x01\n" +
 	"\x0eMessageContent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2490,7 +2499,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x05 \x03(\v2\x1d.reprise.program.v1.AttributeR\n" +
 	"attributes\x12#\n" +
-	"\rhas_recipient\x18\x06 \x01(\bR\fhasRecipient\"S\n" +
+	"\rhas_recipient\x18\x06 \x01(\bR\fhasRecipient\x12\x16\n" +
+	"\x06origin\x18\a \x01(\x04R\x06origin\"S\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +

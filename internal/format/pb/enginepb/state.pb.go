@@ -775,6 +775,8 @@ type Transaction struct {
 	AncestorStartTime int64 `protobuf:"varint,111,opt,name=ancestor_start_time,json=ancestorStartTime,proto3" json:"ancestor_start_time,omitempty"`
 	// In every stage of a follow-up: an encoded reprise.program.v1.Abort.
 	ParentAbort []byte `protobuf:"bytes,105,opt,name=parent_abort,json=parentAbort,proto3" json:"parent_abort,omitempty"`
+	// A follow-up takes no step while the abort of its parent waits for the archive's cut.
+	AwaitsArchivedAbort bool `protobuf:"varint,113,opt,name=awaits_archived_abort,json=awaitsArchivedAbort,proto3" json:"awaits_archived_abort,omitempty"`
 	// An encoded reprise.history.v1.Annotations.
 	Annotations []byte `protobuf:"bytes,106,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	// Every group that was sent a request or an effect, in ascending order.
@@ -1017,6 +1019,13 @@ func (x *Transaction) GetParentAbort() []byte {
 		return x.ParentAbort
 	}
 	return nil
+}
+
+func (x *Transaction) GetAwaitsArchivedAbort() bool {
+	if x != nil {
+		return x.AwaitsArchivedAbort
+	}
+	return false
 }
 
 func (x *Transaction) GetAnnotations() []byte {
@@ -2390,7 +2399,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
 	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\x12*\n" +
-	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xe5\x0f\n" +
+	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\x99\x10\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2421,7 +2430,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14retention_start_time\x18m \x01(\x03R\x12retentionStartTime\x12,\n" +
 	"\x12retention_end_time\x18n \x01(\x03R\x10retentionEndTime\x12.\n" +
 	"\x13ancestor_start_time\x18o \x01(\x03R\x11ancestorStartTime\x12!\n" +
-	"\fparent_abort\x18i \x01(\fR\vparentAbort\x12 \n" +
+	"\fparent_abort\x18i \x01(\fR\vparentAbort\x122\n" +
+	"\x15awaits_archived_abort\x18q \x01(\bR\x13awaitsArchivedAbort\x12 \n" +
 	"\vannotations\x18j \x01(\fR\vannotations\x12\"\n" +
 	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x121\n" +
 	"\x06ending\x18\x0f \x01(\v2\x19.reprise.engine.v1.EndingR\x06ending\x12+\n" +

@@ -714,6 +714,18 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.AwaitsArchivedAbort {
+		i--
+		if m.AwaitsArchivedAbort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.UnconsumedAnswerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconsumedAnswerCount))
 		i--
@@ -2649,6 +2661,9 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.UnconsumedAnswerCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconsumedAnswerCount))
+	}
+	if m.AwaitsArchivedAbort {
+		n += 3
 	}
 	if len(m.SentRequests) > 0 {
 		for _, e := range m.SentRequests {
@@ -5658,6 +5673,26 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsArchivedAbort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsArchivedAbort = bool(v != 0)
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentRequests", wireType)
@@ -11239,6 +11274,26 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsArchivedAbort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsArchivedAbort = bool(v != 0)
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentRequests", wireType)

@@ -1217,6 +1217,8 @@ type Message struct {
 	PublicationSequence uint64 `protobuf:"varint,15,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
 	IsCopy              bool   `protobuf:"varint,16,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	HasRecipient        bool   `protobuf:"varint,120,opt,name=has_recipient,json=hasRecipient,proto3" json:"has_recipient,omitempty"`
+	// As in reprise.engine.v1.MessageContent. Zero if the owner has accepted it.
+	Origin uint64 `protobuf:"varint,121,opt,name=origin,proto3" json:"origin,omitempty"`
 	// As in reprise.engine.v1.StoredMessage.
 	ReturnTime          int64 `protobuf:"varint,100,opt,name=return_time,json=returnTime,proto3" json:"return_time,omitempty"`
 	OriginExpiryTime    int64 `protobuf:"varint,101,opt,name=origin_expiry_time,json=originExpiryTime,proto3" json:"origin_expiry_time,omitempty"`
@@ -1374,6 +1376,13 @@ func (x *Message) GetHasRecipient() bool {
 	return false
 }
 
+func (x *Message) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 func (x *Message) GetReturnTime() int64 {
 	if x != nil {
 		return x.ReturnTime
@@ -1478,8 +1487,9 @@ type Transaction struct {
 	CancellationCount    uint32 `protobuf:"varint,18,opt,name=cancellation_count,json=cancellationCount,proto3" json:"cancellation_count,omitempty"`
 	CancellationHash     uint64 `protobuf:"fixed64,19,opt,name=cancellation_hash,json=cancellationHash,proto3" json:"cancellation_hash,omitempty"`
 	CancellationDisabled bool   `protobuf:"varint,20,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
-	// When a client has requested a cancellation that is still undecided, or zero.
-	CancellationRequestTime int64 `protobuf:"varint,21,opt,name=cancellation_request_time,json=cancellationRequestTime,proto3" json:"cancellation_request_time,omitempty"`
+	// Up to format version 5: when a client has requested a cancellation that is still undecided, or zero.
+	CancellationRequestTime int64         `protobuf:"varint,21,opt,name=cancellation_request_time,json=cancellationRequestTime,proto3" json:"cancellation_request_time,omitempty"`
+	Cancellation            *Cancellation `protobuf:"bytes,127,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
 	// The program has panicked with panic_diagnostic, and waits for a migration.
 	IsHeldAfterPanic bool   `protobuf:"varint,22,opt,name=is_held_after_panic,json=isHeldAfterPanic,proto3" json:"is_held_after_panic,omitempty"`
 	PanicDiagnostic  string `protobuf:"bytes,23,opt,name=panic_diagnostic,json=panicDiagnostic,proto3" json:"panic_diagnostic,omitempty"`
@@ -1702,6 +1712,13 @@ func (x *Transaction) GetCancellationRequestTime() int64 {
 	return 0
 }
 
+func (x *Transaction) GetCancellation() *Cancellation {
+	if x != nil {
+		return x.Cancellation
+	}
+	return nil
+}
+
 func (x *Transaction) GetIsHeldAfterPanic() bool {
 	if x != nil {
 		return x.IsHeldAfterPanic
@@ -1905,6 +1922,259 @@ func (x *Transaction) GetCancelledOperations() []uint32 {
 	return nil
 }
 
+// Cancellation, AwaitedOperation and GroupCut are as in reprise.engine.v1.
+type Cancellation struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	StartTime       int64                  `protobuf:"varint,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	IsRequested     bool                   `protobuf:"varint,2,opt,name=is_requested,json=isRequested,proto3" json:"is_requested,omitempty"`
+	HasWork         bool                   `protobuf:"varint,3,opt,name=has_work,json=hasWork,proto3" json:"has_work,omitempty"`
+	IsStopped       bool                   `protobuf:"varint,4,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	Awaited         []*AwaitedOperation    `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	Cuts            []*GroupCut            `protobuf:"bytes,6,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	EarlyOperations []uint32               `protobuf:"varint,7,rep,packed,name=early_operations,json=earlyOperations,proto3" json:"early_operations,omitempty"`
+	IdleStageCount  uint32                 `protobuf:"varint,8,opt,name=idle_stage_count,json=idleStageCount,proto3" json:"idle_stage_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Cancellation) Reset() {
+	*x = Cancellation{}
+	mi := &file_reprise_export_v1_export_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancellation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancellation) ProtoMessage() {}
+
+func (x *Cancellation) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_export_v1_export_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
+func (*Cancellation) Descriptor() ([]byte, []int) {
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Cancellation) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *Cancellation) GetIsRequested() bool {
+	if x != nil {
+		return x.IsRequested
+	}
+	return false
+}
+
+func (x *Cancellation) GetHasWork() bool {
+	if x != nil {
+		return x.HasWork
+	}
+	return false
+}
+
+func (x *Cancellation) GetIsStopped() bool {
+	if x != nil {
+		return x.IsStopped
+	}
+	return false
+}
+
+func (x *Cancellation) GetAwaited() []*AwaitedOperation {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Cancellation) GetCuts() []*GroupCut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *Cancellation) GetEarlyOperations() []uint32 {
+	if x != nil {
+		return x.EarlyOperations
+	}
+	return nil
+}
+
+func (x *Cancellation) GetIdleStageCount() uint32 {
+	if x != nil {
+		return x.IdleStageCount
+	}
+	return 0
+}
+
+type AwaitedOperation struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	UncheckedGroups []uint32               `protobuf:"varint,2,rep,packed,name=unchecked_groups,json=uncheckedGroups,proto3" json:"unchecked_groups,omitempty"`
+	IsSelect        bool                   `protobuf:"varint,3,opt,name=is_select,json=isSelect,proto3" json:"is_select,omitempty"`
+	IsPoll          bool                   `protobuf:"varint,4,opt,name=is_poll,json=isPoll,proto3" json:"is_poll,omitempty"`
+	Cases           []byte                 `protobuf:"bytes,5,opt,name=cases,proto3" json:"cases,omitempty"`
+	ShardMapEpoch   uint64                 `protobuf:"varint,6,opt,name=shard_map_epoch,json=shardMapEpoch,proto3" json:"shard_map_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AwaitedOperation) Reset() {
+	*x = AwaitedOperation{}
+	mi := &file_reprise_export_v1_export_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedOperation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedOperation) ProtoMessage() {}
+
+func (x *AwaitedOperation) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_export_v1_export_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedOperation.ProtoReflect.Descriptor instead.
+func (*AwaitedOperation) Descriptor() ([]byte, []int) {
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AwaitedOperation) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AwaitedOperation) GetUncheckedGroups() []uint32 {
+	if x != nil {
+		return x.UncheckedGroups
+	}
+	return nil
+}
+
+func (x *AwaitedOperation) GetIsSelect() bool {
+	if x != nil {
+		return x.IsSelect
+	}
+	return false
+}
+
+func (x *AwaitedOperation) GetIsPoll() bool {
+	if x != nil {
+		return x.IsPoll
+	}
+	return false
+}
+
+func (x *AwaitedOperation) GetCases() []byte {
+	if x != nil {
+		return x.Cases
+	}
+	return nil
+}
+
+func (x *AwaitedOperation) GetShardMapEpoch() uint64 {
+	if x != nil {
+		return x.ShardMapEpoch
+	}
+	return 0
+}
+
+type GroupCut struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Group               uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Sequence            uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	PublicationSequence uint64                 `protobuf:"varint,3,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
+	Clock               int64                  `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *GroupCut) Reset() {
+	*x = GroupCut{}
+	mi := &file_reprise_export_v1_export_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupCut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupCut) ProtoMessage() {}
+
+func (x *GroupCut) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_export_v1_export_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupCut.ProtoReflect.Descriptor instead.
+func (*GroupCut) Descriptor() ([]byte, []int) {
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GroupCut) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupCut) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *GroupCut) GetPublicationSequence() uint64 {
+	if x != nil {
+		return x.PublicationSequence
+	}
+	return 0
+}
+
+func (x *GroupCut) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
 // PendingOperation is an operation without a choice.
 type PendingOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1939,7 +2209,7 @@ type PendingOperation struct {
 
 func (x *PendingOperation) Reset() {
 	*x = PendingOperation{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[14]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2221,7 @@ func (x *PendingOperation) String() string {
 func (*PendingOperation) ProtoMessage() {}
 
 func (x *PendingOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[14]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2234,7 @@ func (x *PendingOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingOperation.ProtoReflect.Descriptor instead.
 func (*PendingOperation) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{14}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PendingOperation) GetId() uint32 {
@@ -2103,7 +2373,7 @@ type FetchState struct {
 
 func (x *FetchState) Reset() {
 	*x = FetchState{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[15]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2385,7 @@ func (x *FetchState) String() string {
 func (*FetchState) ProtoMessage() {}
 
 func (x *FetchState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[15]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2398,7 @@ func (x *FetchState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchState.ProtoReflect.Descriptor instead.
 func (*FetchState) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{15}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchState) GetFirstSendTime() int64 {
@@ -2228,7 +2498,7 @@ type UnverifiedReply struct {
 
 func (x *UnverifiedReply) Reset() {
 	*x = UnverifiedReply{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[16]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2510,7 @@ func (x *UnverifiedReply) String() string {
 func (*UnverifiedReply) ProtoMessage() {}
 
 func (x *UnverifiedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[16]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2523,7 @@ func (x *UnverifiedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnverifiedReply.ProtoReflect.Descriptor instead.
 func (*UnverifiedReply) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{16}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UnverifiedReply) GetHttpStatus() uint32 {
@@ -2304,7 +2574,7 @@ type StoppedTimer struct {
 
 func (x *StoppedTimer) Reset() {
 	*x = StoppedTimer{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[17]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2586,7 @@ func (x *StoppedTimer) String() string {
 func (*StoppedTimer) ProtoMessage() {}
 
 func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[17]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2599,7 @@ func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedTimer.ProtoReflect.Descriptor instead.
 func (*StoppedTimer) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{17}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoppedTimer) GetOperation() uint32 {
@@ -2371,7 +2641,7 @@ type UnconfirmedReceipt struct {
 
 func (x *UnconfirmedReceipt) Reset() {
 	*x = UnconfirmedReceipt{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[18]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2653,7 @@ func (x *UnconfirmedReceipt) String() string {
 func (*UnconfirmedReceipt) ProtoMessage() {}
 
 func (x *UnconfirmedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[18]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2666,7 @@ func (x *UnconfirmedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedReceipt.ProtoReflect.Descriptor instead.
 func (*UnconfirmedReceipt) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{18}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UnconfirmedReceipt) GetOperation() uint32 {
@@ -2425,7 +2695,7 @@ type Participation struct {
 
 func (x *Participation) Reset() {
 	*x = Participation{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[19]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2707,7 @@ func (x *Participation) String() string {
 func (*Participation) ProtoMessage() {}
 
 func (x *Participation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[19]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2720,7 @@ func (x *Participation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participation.ProtoReflect.Descriptor instead.
 func (*Participation) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{19}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Participation) GetNumber() uint64 {
@@ -2510,7 +2780,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[20]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2792,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[20]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2805,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{20}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hold) GetOperation() uint32 {
@@ -2664,7 +2934,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[21]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2946,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[21]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2959,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{21}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Subscription) GetAddress() []byte {
@@ -2732,7 +3002,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[22]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +3014,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[22]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +3027,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{22}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Subscriber) GetAddress() []byte {
@@ -2801,7 +3071,7 @@ type ScheduledStart struct {
 
 func (x *ScheduledStart) Reset() {
 	*x = ScheduledStart{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[23]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +3083,7 @@ func (x *ScheduledStart) String() string {
 func (*ScheduledStart) ProtoMessage() {}
 
 func (x *ScheduledStart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[23]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +3096,7 @@ func (x *ScheduledStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduledStart.ProtoReflect.Descriptor instead.
 func (*ScheduledStart) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{23}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ScheduledStart) GetSequence() uint64 {
@@ -2898,7 +3168,7 @@ type TopicWait struct {
 
 func (x *TopicWait) Reset() {
 	*x = TopicWait{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[24]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +3180,7 @@ func (x *TopicWait) String() string {
 func (*TopicWait) ProtoMessage() {}
 
 func (x *TopicWait) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[24]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +3193,7 @@ func (x *TopicWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicWait.ProtoReflect.Descriptor instead.
 func (*TopicWait) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{24}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TopicWait) GetOwner() uint32 {
@@ -2968,7 +3238,7 @@ type RestoreItem struct {
 
 func (x *RestoreItem) Reset() {
 	*x = RestoreItem{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[25]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3250,7 @@ func (x *RestoreItem) String() string {
 func (*RestoreItem) ProtoMessage() {}
 
 func (x *RestoreItem) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[25]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3263,7 @@ func (x *RestoreItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreItem.ProtoReflect.Descriptor instead.
 func (*RestoreItem) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{25}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RestoreItem) GetKind() uint32 {
@@ -3036,7 +3306,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[26]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3318,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[26]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3331,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{26}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Activation) GetSequence() uint64 {
@@ -3102,7 +3372,7 @@ type HeldEndpoint struct {
 
 func (x *HeldEndpoint) Reset() {
 	*x = HeldEndpoint{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[27]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3384,7 @@ func (x *HeldEndpoint) String() string {
 func (*HeldEndpoint) ProtoMessage() {}
 
 func (x *HeldEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[27]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3397,7 @@ func (x *HeldEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldEndpoint.ProtoReflect.Descriptor instead.
 func (*HeldEndpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{27}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HeldEndpoint) GetName() string {
@@ -3156,7 +3426,7 @@ type RequestHold struct {
 
 func (x *RequestHold) Reset() {
 	*x = RequestHold{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[28]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3438,7 @@ func (x *RequestHold) String() string {
 func (*RequestHold) ProtoMessage() {}
 
 func (x *RequestHold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[28]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3451,7 @@ func (x *RequestHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestHold.ProtoReflect.Descriptor instead.
 func (*RequestHold) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{28}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RequestHold) GetHttpStatus() uint32 {
@@ -3225,7 +3495,7 @@ type QuarantinedRequest struct {
 
 func (x *QuarantinedRequest) Reset() {
 	*x = QuarantinedRequest{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3507,7 @@ func (x *QuarantinedRequest) String() string {
 func (*QuarantinedRequest) ProtoMessage() {}
 
 func (x *QuarantinedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3520,7 @@ func (x *QuarantinedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinedRequest.ProtoReflect.Descriptor instead.
 func (*QuarantinedRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{29}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *QuarantinedRequest) GetOperation() uint32 {
@@ -3411,7 +3681,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0eQuarantinedKey\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12*\n" +
 	"\x0einitial_amount\x18d \x01(\x03H\x00R\rinitialAmount\x88\x01\x01B\x11\n" +
-	"\x0f_initial_amount\"\xdd\x05\n" +
+	"\x0f_initial_amount\"\xf5\x05\n" +
 	"\aMessage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x0e\n" +
@@ -3435,14 +3705,15 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\tis_listed\x18\x0e \x01(\bR\bisListed\x121\n" +
 	"\x14publication_sequence\x18\x0f \x01(\x04R\x13publicationSequence\x12\x17\n" +
 	"\ais_copy\x18\x10 \x01(\bR\x06isCopy\x12#\n" +
-	"\rhas_recipient\x18x \x01(\bR\fhasRecipient\x12\x1f\n" +
+	"\rhas_recipient\x18x \x01(\bR\fhasRecipient\x12\x16\n" +
+	"\x06origin\x18y \x01(\x04R\x06origin\x12\x1f\n" +
 	"\vreturn_time\x18d \x01(\x03R\n" +
 	"returnTime\x12,\n" +
 	"\x12origin_expiry_time\x18e \x01(\x03R\x10originExpiryTime\x122\n" +
 	"\x15origin_monotonic_time\x18f \x01(\x03R\x13originMonotonicTime\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xb4\x12\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xf9\x12\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3469,7 +3740,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x12cancellation_count\x18\x12 \x01(\rR\x11cancellationCount\x12+\n" +
 	"\x11cancellation_hash\x18\x13 \x01(\x06R\x10cancellationHash\x123\n" +
 	"\x15cancellation_disabled\x18\x14 \x01(\bR\x14cancellationDisabled\x12:\n" +
-	"\x19cancellation_request_time\x18\x15 \x01(\x03R\x17cancellationRequestTime\x12-\n" +
+	"\x19cancellation_request_time\x18\x15 \x01(\x03R\x17cancellationRequestTime\x12C\n" +
+	"\fcancellation\x18\x7f \x01(\v2\x1f.reprise.export.v1.CancellationR\fcancellation\x12-\n" +
 	"\x13is_held_after_panic\x18\x16 \x01(\bR\x10isHeldAfterPanic\x12)\n" +
 	"\x10panic_diagnostic\x18\x17 \x01(\tR\x0fpanicDiagnostic\x128\n" +
 	"\x19may_have_read_damaged_key\x18\x18 \x01(\bR\x15mayHaveReadDamagedKey\x122\n" +
@@ -3499,7 +3771,30 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\thold_code\x18l \x01(\tR\bholdCode\x12!\n" +
 	"\fhold_message\x18m \x01(\tR\vholdMessage\x12!\n" +
 	"\fhas_returned\x18n \x01(\bR\vhasReturned\x121\n" +
-	"\x14cancelled_operations\x18o \x03(\rR\x13cancelledOperations\"\xad\x04\n" +
+	"\x14cancelled_operations\x18o \x03(\rR\x13cancelledOperations\"\xcf\x02\n" +
+	"\fCancellation\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\x03R\tstartTime\x12!\n" +
+	"\fis_requested\x18\x02 \x01(\bR\visRequested\x12\x19\n" +
+	"\bhas_work\x18\x03 \x01(\bR\ahasWork\x12\x1d\n" +
+	"\n" +
+	"is_stopped\x18\x04 \x01(\bR\tisStopped\x12=\n" +
+	"\aawaited\x18\x05 \x03(\v2#.reprise.export.v1.AwaitedOperationR\aawaited\x12/\n" +
+	"\x04cuts\x18\x06 \x03(\v2\x1b.reprise.export.v1.GroupCutR\x04cuts\x12)\n" +
+	"\x10early_operations\x18\a \x03(\rR\x0fearlyOperations\x12(\n" +
+	"\x10idle_stage_count\x18\b \x01(\rR\x0eidleStageCount\"\xc1\x01\n" +
+	"\x10AwaitedOperation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +
+	"\x10unchecked_groups\x18\x02 \x03(\rR\x0funcheckedGroups\x12\x1b\n" +
+	"\tis_select\x18\x03 \x01(\bR\bisSelect\x12\x17\n" +
+	"\ais_poll\x18\x04 \x01(\bR\x06isPoll\x12\x14\n" +
+	"\x05cases\x18\x05 \x01(\fR\x05cases\x12&\n" +
+	"\x0fshard_map_epoch\x18\x06 \x01(\x04R\rshardMapEpoch\"\x85\x01\n" +
+	"\bGroupCut\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x121\n" +
+	"\x14publication_sequence\x18\x03 \x01(\x04R\x13publicationSequence\x12\x14\n" +
+	"\x05clock\x18\x04 \x01(\x03R\x05clock\"\xad\x04\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x16\n" +
@@ -3652,7 +3947,7 @@ func file_reprise_export_v1_export_proto_rawDescGZIP() []byte {
 	return file_reprise_export_v1_export_proto_rawDescData
 }
 
-var file_reprise_export_v1_export_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_reprise_export_v1_export_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_reprise_export_v1_export_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: reprise.export.v1.Batch
 	(*Header)(nil),                // 1: reprise.export.v1.Header
@@ -3668,26 +3963,29 @@ var file_reprise_export_v1_export_proto_goTypes = []any{
 	(*Message)(nil),               // 11: reprise.export.v1.Message
 	(*Attribute)(nil),             // 12: reprise.export.v1.Attribute
 	(*Transaction)(nil),           // 13: reprise.export.v1.Transaction
-	(*PendingOperation)(nil),      // 14: reprise.export.v1.PendingOperation
-	(*FetchState)(nil),            // 15: reprise.export.v1.FetchState
-	(*UnverifiedReply)(nil),       // 16: reprise.export.v1.UnverifiedReply
-	(*StoppedTimer)(nil),          // 17: reprise.export.v1.StoppedTimer
-	(*UnconfirmedReceipt)(nil),    // 18: reprise.export.v1.UnconfirmedReceipt
-	(*Participation)(nil),         // 19: reprise.export.v1.Participation
-	(*Hold)(nil),                  // 20: reprise.export.v1.Hold
-	(*Subscription)(nil),          // 21: reprise.export.v1.Subscription
-	(*Subscriber)(nil),            // 22: reprise.export.v1.Subscriber
-	(*ScheduledStart)(nil),        // 23: reprise.export.v1.ScheduledStart
-	(*TopicWait)(nil),             // 24: reprise.export.v1.TopicWait
-	(*RestoreItem)(nil),           // 25: reprise.export.v1.RestoreItem
-	(*Activation)(nil),            // 26: reprise.export.v1.Activation
-	(*HeldEndpoint)(nil),          // 27: reprise.export.v1.HeldEndpoint
-	(*RequestHold)(nil),           // 28: reprise.export.v1.RequestHold
-	(*QuarantinedRequest)(nil),    // 29: reprise.export.v1.QuarantinedRequest
-	(*programpb.MapSchema)(nil),   // 30: reprise.program.v1.MapSchema
-	(*programpb.SentRequest)(nil), // 31: reprise.program.v1.SentRequest
-	(*programpb.SelectCase)(nil),  // 32: reprise.program.v1.SelectCase
-	(*programpb.Choice)(nil),      // 33: reprise.program.v1.Choice
+	(*Cancellation)(nil),          // 14: reprise.export.v1.Cancellation
+	(*AwaitedOperation)(nil),      // 15: reprise.export.v1.AwaitedOperation
+	(*GroupCut)(nil),              // 16: reprise.export.v1.GroupCut
+	(*PendingOperation)(nil),      // 17: reprise.export.v1.PendingOperation
+	(*FetchState)(nil),            // 18: reprise.export.v1.FetchState
+	(*UnverifiedReply)(nil),       // 19: reprise.export.v1.UnverifiedReply
+	(*StoppedTimer)(nil),          // 20: reprise.export.v1.StoppedTimer
+	(*UnconfirmedReceipt)(nil),    // 21: reprise.export.v1.UnconfirmedReceipt
+	(*Participation)(nil),         // 22: reprise.export.v1.Participation
+	(*Hold)(nil),                  // 23: reprise.export.v1.Hold
+	(*Subscription)(nil),          // 24: reprise.export.v1.Subscription
+	(*Subscriber)(nil),            // 25: reprise.export.v1.Subscriber
+	(*ScheduledStart)(nil),        // 26: reprise.export.v1.ScheduledStart
+	(*TopicWait)(nil),             // 27: reprise.export.v1.TopicWait
+	(*RestoreItem)(nil),           // 28: reprise.export.v1.RestoreItem
+	(*Activation)(nil),            // 29: reprise.export.v1.Activation
+	(*HeldEndpoint)(nil),          // 30: reprise.export.v1.HeldEndpoint
+	(*RequestHold)(nil),           // 31: reprise.export.v1.RequestHold
+	(*QuarantinedRequest)(nil),    // 32: reprise.export.v1.QuarantinedRequest
+	(*programpb.MapSchema)(nil),   // 33: reprise.program.v1.MapSchema
+	(*programpb.SentRequest)(nil), // 34: reprise.program.v1.SentRequest
+	(*programpb.SelectCase)(nil),  // 35: reprise.program.v1.SelectCase
+	(*programpb.Choice)(nil),      // 36: reprise.program.v1.Choice
 }
 var file_reprise_export_v1_export_proto_depIdxs = []int32{
 	1,  // 0: reprise.export.v1.Batch.header:type_name -> reprise.export.v1.Header
@@ -3695,42 +3993,45 @@ var file_reprise_export_v1_export_proto_depIdxs = []int32{
 	10, // 2: reprise.export.v1.Batch.quarantined_keys:type_name -> reprise.export.v1.QuarantinedKey
 	11, // 3: reprise.export.v1.Batch.messages:type_name -> reprise.export.v1.Message
 	13, // 4: reprise.export.v1.Batch.transactions:type_name -> reprise.export.v1.Transaction
-	19, // 5: reprise.export.v1.Batch.participations:type_name -> reprise.export.v1.Participation
-	21, // 6: reprise.export.v1.Batch.subscriptions:type_name -> reprise.export.v1.Subscription
-	22, // 7: reprise.export.v1.Batch.subscribers:type_name -> reprise.export.v1.Subscriber
-	23, // 8: reprise.export.v1.Batch.scheduled_starts:type_name -> reprise.export.v1.ScheduledStart
-	25, // 9: reprise.export.v1.Batch.restore_items:type_name -> reprise.export.v1.RestoreItem
+	22, // 5: reprise.export.v1.Batch.participations:type_name -> reprise.export.v1.Participation
+	24, // 6: reprise.export.v1.Batch.subscriptions:type_name -> reprise.export.v1.Subscription
+	25, // 7: reprise.export.v1.Batch.subscribers:type_name -> reprise.export.v1.Subscriber
+	26, // 8: reprise.export.v1.Batch.scheduled_starts:type_name -> reprise.export.v1.ScheduledStart
+	28, // 9: reprise.export.v1.Batch.restore_items:type_name -> reprise.export.v1.RestoreItem
 	2,  // 10: reprise.export.v1.Header.streams:type_name -> reprise.export.v1.Stream
 	3,  // 11: reprise.export.v1.Header.deployments:type_name -> reprise.export.v1.Deployment
 	4,  // 12: reprise.export.v1.Header.exclusion:type_name -> reprise.export.v1.Exclusion
 	5,  // 13: reprise.export.v1.Header.shard_map:type_name -> reprise.export.v1.ShardMap
 	6,  // 14: reprise.export.v1.Header.configuration:type_name -> reprise.export.v1.Configuration
 	8,  // 15: reprise.export.v1.Header.restorations:type_name -> reprise.export.v1.Restoration
-	30, // 16: reprise.export.v1.Header.map_fields:type_name -> reprise.program.v1.MapSchema
-	26, // 17: reprise.export.v1.Header.past_activations:type_name -> reprise.export.v1.Activation
+	33, // 16: reprise.export.v1.Header.map_fields:type_name -> reprise.program.v1.MapSchema
+	29, // 17: reprise.export.v1.Header.past_activations:type_name -> reprise.export.v1.Activation
 	7,  // 18: reprise.export.v1.Configuration.endpoints:type_name -> reprise.export.v1.Endpoint
-	27, // 19: reprise.export.v1.Restoration.held_endpoints:type_name -> reprise.export.v1.HeldEndpoint
+	30, // 19: reprise.export.v1.Restoration.held_endpoints:type_name -> reprise.export.v1.HeldEndpoint
 	12, // 20: reprise.export.v1.Message.attributes:type_name -> reprise.export.v1.Attribute
-	14, // 21: reprise.export.v1.Transaction.pending:type_name -> reprise.export.v1.PendingOperation
-	20, // 22: reprise.export.v1.Transaction.holds:type_name -> reprise.export.v1.Hold
-	17, // 23: reprise.export.v1.Transaction.stopped_timers:type_name -> reprise.export.v1.StoppedTimer
-	14, // 24: reprise.export.v1.Transaction.cancelled_fetches:type_name -> reprise.export.v1.PendingOperation
-	18, // 25: reprise.export.v1.Transaction.unconfirmed_receipts:type_name -> reprise.export.v1.UnconfirmedReceipt
-	31, // 26: reprise.export.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
-	23, // 27: reprise.export.v1.Transaction.follow_up:type_name -> reprise.export.v1.ScheduledStart
-	32, // 28: reprise.export.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	33, // 29: reprise.export.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
-	29, // 30: reprise.export.v1.Transaction.quarantined_requests:type_name -> reprise.export.v1.QuarantinedRequest
-	15, // 31: reprise.export.v1.PendingOperation.fetch:type_name -> reprise.export.v1.FetchState
-	16, // 32: reprise.export.v1.FetchState.unverified_reply:type_name -> reprise.export.v1.UnverifiedReply
-	28, // 33: reprise.export.v1.FetchState.hold:type_name -> reprise.export.v1.RequestHold
-	20, // 34: reprise.export.v1.Participation.holds:type_name -> reprise.export.v1.Hold
-	24, // 35: reprise.export.v1.Hold.topic_waits:type_name -> reprise.export.v1.TopicWait
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	17, // 21: reprise.export.v1.Transaction.pending:type_name -> reprise.export.v1.PendingOperation
+	23, // 22: reprise.export.v1.Transaction.holds:type_name -> reprise.export.v1.Hold
+	14, // 23: reprise.export.v1.Transaction.cancellation:type_name -> reprise.export.v1.Cancellation
+	20, // 24: reprise.export.v1.Transaction.stopped_timers:type_name -> reprise.export.v1.StoppedTimer
+	17, // 25: reprise.export.v1.Transaction.cancelled_fetches:type_name -> reprise.export.v1.PendingOperation
+	21, // 26: reprise.export.v1.Transaction.unconfirmed_receipts:type_name -> reprise.export.v1.UnconfirmedReceipt
+	34, // 27: reprise.export.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
+	26, // 28: reprise.export.v1.Transaction.follow_up:type_name -> reprise.export.v1.ScheduledStart
+	35, // 29: reprise.export.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	36, // 30: reprise.export.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
+	32, // 31: reprise.export.v1.Transaction.quarantined_requests:type_name -> reprise.export.v1.QuarantinedRequest
+	15, // 32: reprise.export.v1.Cancellation.awaited:type_name -> reprise.export.v1.AwaitedOperation
+	16, // 33: reprise.export.v1.Cancellation.cuts:type_name -> reprise.export.v1.GroupCut
+	18, // 34: reprise.export.v1.PendingOperation.fetch:type_name -> reprise.export.v1.FetchState
+	19, // 35: reprise.export.v1.FetchState.unverified_reply:type_name -> reprise.export.v1.UnverifiedReply
+	31, // 36: reprise.export.v1.FetchState.hold:type_name -> reprise.export.v1.RequestHold
+	23, // 37: reprise.export.v1.Participation.holds:type_name -> reprise.export.v1.Hold
+	27, // 38: reprise.export.v1.Hold.topic_waits:type_name -> reprise.export.v1.TopicWait
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_reprise_export_v1_export_proto_init() }
@@ -3740,14 +4041,14 @@ func file_reprise_export_v1_export_proto_init() {
 	}
 	file_reprise_export_v1_export_proto_msgTypes[8].OneofWrappers = []any{}
 	file_reprise_export_v1_export_proto_msgTypes[10].OneofWrappers = []any{}
-	file_reprise_export_v1_export_proto_msgTypes[15].OneofWrappers = []any{}
+	file_reprise_export_v1_export_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_export_v1_export_proto_rawDesc), len(file_reprise_export_v1_export_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

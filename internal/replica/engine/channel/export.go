@@ -49,7 +49,7 @@ func (s *State) exportMessage(e *core.Exporter, m *StoredMessage) {
 	row := &exportpb.Message{
 		Sequence: m.Number, Address: content.Address, Id: content.Id, Sender: content.Sender, Payload: content.Payload,
 		AcceptTime: m.AcceptTime, ExpiryTime: m.ExpiryTime, ExpiryMonotonicTime: s.timers.GetMonotonicTime(timers.Message, 0, m.Number),
-		HasDefaultTtl: m.HasDefaultTtl, IsListed: m.Listed, IsCopy: m.isCopy(), HasRecipient: m.Content.HasRecipient,
+		HasDefaultTtl: m.HasDefaultTtl, IsListed: m.Listed, IsCopy: m.isCopy(), HasRecipient: m.Content.HasRecipient, Origin: content.Origin,
 		RemainingCount: m.RemainingCount, HeldCount: m.HeldCount, ConsumerCount: m.ConsumerCount,
 		ReturnTime: m.ReturnTime, OriginExpiryTime: m.OriginExpiryTime, OriginMonotonicTime: m.OriginMonotonicTime,
 	}
@@ -94,7 +94,7 @@ func (s *State) ExportSubscribers(e *core.Exporter) {
 // ImportMessage adds a message or a copy, and wakes no waiter.
 func (s *State) ImportMessage(row *exportpb.Message) {
 	m := s.messages.CreateRecord(row.Sequence)
-	m.Content = &enginepb.MessageContent{Address: row.Address, Id: row.Id, Sender: row.Sender, Payload: row.Payload, HasRecipient: row.HasRecipient}
+	m.Content = &enginepb.MessageContent{Address: row.Address, Id: row.Id, Sender: row.Sender, Payload: row.Payload, HasRecipient: row.HasRecipient, Origin: row.Origin}
 	for _, attribute := range row.Attributes {
 		m.Content.Attributes = append(m.Content.Attributes, &programpb.Attribute{Name: attribute.Name, Value: attribute.Value})
 	}
@@ -102,6 +102,7 @@ func (s *State) ImportMessage(row *exportpb.Message) {
 	m.RemainingCount, m.HeldCount, m.ConsumerCount = row.RemainingCount, row.HeldCount, row.ConsumerCount
 	m.ReturnTime, m.OriginMonotonicTime = row.ReturnTime, row.OriginMonotonicTime
 	if row.IsCopy {
+		m.Content = addOrigin(m.Content, s.GetOwner(row.Address), row.PublicationSequence)
 		m.OriginSequence, m.OriginExpiryTime, m.AwaitsOwner = row.PublicationSequence, cmp.Or(row.OriginExpiryTime, row.ExpiryTime), s.GetOwner(row.Address) != s.Group
 	} else if progress.IsTopic(row.Address) {
 		m.SequenceOffset = row.PublicationSequence - row.Sequence

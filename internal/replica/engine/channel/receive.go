@@ -148,14 +148,11 @@ func (s *State) grantMessage(p *holds.Participation, h *holds.Hold, cases []prog
 
 // getAnswerSequence returns GroupMessage.sequence for the grant of m to p.
 func (s *State) getAnswerSequence(p *holds.Participation, m *StoredMessage) uint64 {
-	if !m.isCopy() && m.Number > s.findLastMove(m.Content.Address).sequence {
-		return m.Number
-	}
-	if m.isCopy() && p.Transaction.Cancellation != nil {
-		cut := core.FindCut(p.Transaction.Cancellation, s.GetOwner(m.Content.Address))
-		if cut != nil && m.OriginSequence > s.getLastEarlyPublication(cut, m.Content.Address) {
-			return exchange.LatePublication
-		}
+	switch {
+	case !m.isCopy():
+		return s.getOrigin(m)
+	case isLatePublication(p.Transaction.Cancellation, m):
+		return exchange.LatePublication
 	}
 	return exchange.EarlyPublication
 }
@@ -268,7 +265,7 @@ func (s *State) MayGrantMessage(p *holds.Participation, h *holds.Hold, cut *engi
 	}
 	for i := 0; i < len(cases) && result == receiveBlocked; i++ {
 		m, _, isComplete := s.findEarliestMessage(p, h, cases, i)
-		if !isComplete || m != nil && s.getAnswerSequence(p, m) <= cut.Sequence {
+		if !isComplete || m != nil && s.mayPrecedeCut(p.Transaction, m, cut) {
 			return true
 		}
 	}

@@ -71,7 +71,6 @@ type State struct {
 	withdrawableGrants tables.Set[withdrawableGrant]
 	// preparedMessages maps a reference to the sequences of its messages.
 	preparedMessages tables.NumberMap
-	movedShards      tables.Set[movedShard]
 
 	// The remaining fields mean nothing between entries. blockedKeys is the second result of the last tryMatch.
 	scans              scanState
@@ -107,7 +106,6 @@ func NewState(config Config, registry *tables.Registry) *State {
 	registry.AddStored("channel.tentativeGrants", &s.tentativeGrants)
 	registry.AddStored("channel.withdrawableGrants", &s.withdrawableGrants)
 	registry.AddStored("channel.preparedMessages", &s.preparedMessages)
-	registry.AddStored("channel.movedShards", &s.movedShards)
 	registry.AddDerived("channel.waitersByAddress", &s.waiters.byAddress)
 	registry.AddDerived("channel.waitersBySelector", &s.waiters.bySelector)
 	registry.AddDerived("channel.originals", &s.listed.originals)

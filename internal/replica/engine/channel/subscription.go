@@ -8,7 +8,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
@@ -224,7 +223,7 @@ func (s *State) HandlePublication(source int, publication *enginepb.TopicMessage
 		return
 	}
 	m := s.messages.CreateRecord(s.TakeSequence())
-	m.Content, m.AcceptTime, m.OriginSequence = publication.Content, publication.AcceptTime, publication.Sequence
+	m.Content, m.AcceptTime, m.OriginSequence = addOrigin(publication.Content, source, publication.Sequence), publication.AcceptTime, publication.Sequence
 	if publication.IsPrepared {
 		m.IsPrepared = true
 		s.setListed(m, true)
@@ -242,11 +241,14 @@ func (s *State) HandlePublication(source int, publication *enginepb.TopicMessage
 func (s *State) HasEarlyPublication(c *enginepb.Cancellation, cases []byte) bool {
 	copies := &s.listed.copies
 	for selected := range (&progress.Request{Cases: cases}).VisitCases {
-		lastSequence := s.getLastEarlyPublication(core.FindCut(c, s.GetOwner(selected.Address)), selected.Address)
 		item, exists := copies.SeekKey(s.HashAddress(selected.Address), uint64(selected.AfterSequence)+1)
-		for ; exists && item.rank <= lastSequence; item, exists = copies.Seek(item.getSuccessor()) {
+		for ; exists; item, exists = copies.Seek(item.getSuccessor()) {
+			m := s.messages.FindRecord(item.message)
+			if isLatePublication(c, m) && bytes.Equal(m.Content.Address, selected.Address) {
+				break // So are those that follow it.
+			}
 			s.UsedWork++
-			if progress.MatchesCase(s.messages.FindRecord(item.message).Content, &selected) {
+			if progress.MatchesCase(m.Content, &selected) {
 				return true
 			}
 		}
@@ -256,11 +258,15 @@ func (s *State) HasEarlyPublication(c *enginepb.Cancellation, cases []byte) bool
 
 // HasUnsentPublication reports whether a subscription of home to a topic key of requested has not caught up with cut.
 func (s *State) HasUnsentPublication(home int, requested *progress.Request, cut *enginepb.GroupCut) bool {
+	mayBeEarly := func(address []byte, sequence uint64) bool {
+		item, exists := s.listed.originals.SeekKey(s.HashAddress(address), sequence)
+		return sequence <= cut.PublicationSequence || exists && s.messages.FindRecord(item.message).Content.Origin != 0
+	}
 	for c := range requested.VisitCases {
 		var list enginepb.Subscribers
 		s.subscribers.Read(c.Address, &list)
 		if slices.ContainsFunc(list.Subscribers, func(subscriber *enginepb.Subscriber) bool {
-			return int(subscriber.Group) == home && subscriber.NextSequence != 0 && subscriber.NextSequence <= s.getLastEarlyPublication(cut, c.Address)
+			return int(subscriber.Group) == home && subscriber.NextSequence != 0 && mayBeEarly(c.Address, subscriber.NextSequence)
 		}) {
 			return true
 		}

@@ -34,6 +34,7 @@ func (s *State) TranslateRows(commit *Commit) {
 	}
 	for _, batch := range commit.Batches {
 		for _, row := range batch.Messages {
+			row.Origin = cmp.Or(row.Origin, core.NewReference(int(commit.Move.Source), cmp.Or(row.PublicationSequence, row.Sequence)))
 			t.addSequence(&row.Sequence)
 			t.translateTime(&row.ExpiryMonotonicTime)
 		}

@@ -142,11 +142,12 @@ func (s *State) startFollowUp(parent *Transaction) (t *Transaction, kept []progr
 	start, failure := parent.FollowUp, parent.Ending.Failure
 	start.Id, t = keyspace.NewFollowUpID(parent.Id), s.createTransaction(s.TakeSequence())
 	t.inheritFromParent(parent)
-	s.openTransaction(t, start)
+	t.AwaitsArchivedAbort = s.timers.Contains(parent.getArchivalTimer())
 	t.ParentAbort = wire.Encode(&programpb.Abort{
 		TransactionId: parent.Id, ErrorCode: failure.Code, ErrorMessage: strings.ToValidUTF8(failure.Message, "\ufffd"),
 		SentRequests: s.ListSentRequests(parent), CommittedStageCount: parent.GetCommittedStageCount(),
 	})
+	s.openTransaction(t, start)
 	kept = parent.decodeFollowUpReservations()
 	s.beginSuccessor(t, kept, &programpb.StageStart{})
 	return t, kept
@@ -166,11 +167,20 @@ func (s *State) passReservationsToFollowUp(parent *Transaction) {
 	if len(kept) == 0 {
 		return
 	}
-	if number, isOpen := s.FindTransactionNumber(parent.FollowUp.Id); isOpen {
-		if followUp := s.transactions.ModifyRecord(number); followUp != nil && followUp.Phase != phaseAborting {
-			s.participant.KeepReservations(&parent.local, &followUp.local, kept)
-		}
+	if followUp := s.modifyFollowUp(parent); followUp != nil && followUp.Phase != phaseAborting {
+		s.participant.KeepReservations(&parent.local, &followUp.local, kept)
 	}
+}
+
+// modifyFollowUp returns the open follow-up of the aborted parent, or nil.
+func (s *State) modifyFollowUp(parent *Transaction) *Transaction {
+	if parent.FollowUp == nil {
+		return nil
+	}
+	if number, isOpen := s.FindTransactionNumber(parent.FollowUp.Id); isOpen {
+		return s.transactions.ModifyRecord(number)
+	}
+	return nil
 }
 
 // awaitsParentRelease reports whether t is a follow-up whose steps are void, because its parent may still have local holds.

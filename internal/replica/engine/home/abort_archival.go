@@ -8,7 +8,8 @@ import (
 )
 
 // A client that learns of an abort may start a replacement. If a restore undid that abort, both transactions could pay. So an
-// abort is reported only once the archive's cut has it. The leader ends that wait if the archive lags.
+// abort is reported only once the archive's cut has it, and its follow-up, whose effects would show it, takes no step before.
+// The leader ends that wait if the archive lags.
 
 func (t *Transaction) getArchivalTimer() timers.Timer {
 	return timers.New(t.Ending.ReleaseTimeoutTime-ReleaseTimeout.Microseconds(), timers.Archival, 0, t.Number)
@@ -24,7 +25,19 @@ func (s *State) awaitArchive(t *Transaction) {
 
 // HandleArchivedAbort is called when a timers.Archival has fired.
 func (s *State) HandleArchivedAbort(number uint64) {
-	if len(s.transactions.ModifyRecord(number).Ending.Awaited) == 0 {
+	t := s.transactions.ModifyRecord(number)
+	s.resumeFollowUp(t)
+	if len(t.Ending.Awaited) == 0 {
 		s.ExpireRelease(number)
+	}
+}
+
+// resumeFollowUp is called when the abort of parent no longer waits for the archive.
+func (s *State) resumeFollowUp(parent *Transaction) {
+	if t := s.modifyFollowUp(parent); t != nil && t.AwaitsArchivedAbort {
+		t.AwaitsArchivedAbort = false
+		if t.IsRunnable() {
+			s.reportRunnable(t)
+		}
 	}
 }

@@ -148,12 +148,15 @@ func (s *State) expireOrModifyByID(id string) *Transaction {
 
 // beginCancellation has no effect if t has a cancellation.
 func (s *State) beginCancellation(t *Transaction) {
-	if t.Cancellation != nil {
-		return
+	if t.Cancellation == nil {
+		s.createCancellation(t, s.Root.Time, s.NewCut())
+		s.repeatAllChecks(t)
 	}
-	t.Cancellation = &enginepb.Cancellation{
-		Sequence: s.TakeSequence(), StartTime: s.Root.Time, HasWork: t.Runnable, Cuts: []*enginepb.GroupCut{s.NewCut()},
-	}
+}
+
+// createCancellation sends no check. cut is that of this group.
+func (s *State) createCancellation(t *Transaction, startTime int64, cut *enginepb.GroupCut) {
+	t.Cancellation = &enginepb.Cancellation{StartTime: startTime, HasWork: t.Runnable, Cuts: []*enginepb.GroupCut{cut}}
 	s.Root.CancellationCount++
 	for _, pending := range t.Pending {
 		var cases []byte
@@ -217,7 +220,7 @@ func (s *State) awaitStepOperations(t *Transaction, step *progress.Step) {
 	for i := range step.Operations {
 		issued := &step.Operations[i]
 		if pending := t.FindPending(issued.ID); pending != nil {
-			s.awaitOperation(t, pending, issued.Cases, issued.Timeout == progress.PollTimeout)
+			s.sendChecks(t, s.awaitOperation(t, pending, issued.Cases, issued.Timeout == progress.PollTimeout))
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 //
 // The home sends CHECK to each owner of a key on which the transaction waits, itself included. The first CHECKED of a
 // group reports its cut. An answer is late if it follows that group's report that the wait is blocked, or if its message
-// follows the cut. Streams are ordered, so both precede such an answer. The wait itself stays registered.
+// follows the cut of its origin. Streams are ordered, so both precede such an answer. The wait itself stays registered.
 //
 // An owner stores nothing. If an input before the cut may still reach the wait, the home repeats the check.
 const (
@@ -65,24 +65,37 @@ func (s *State) listTopicOwners(cases []byte) (owners []uint32) {
 	return owners
 }
 
-// awaitOperation begins the checks of pending if that is a wait. cases includes those on topics.
-func (s *State) awaitOperation(t *Transaction, pending *enginepb.PendingOperation, cases []byte, isPoll bool) {
+// awaitOperation returns nil unless pending is a wait. The caller sends its checks. cases includes those on topics.
+func (s *State) awaitOperation(t *Transaction, pending *enginepb.PendingOperation, cases []byte, isPoll bool) *enginepb.AwaitedOperation {
 	isSleep := len(pending.Groups) == 0
 	if pending.Kind != progress.OperationSelect && pending.Kind != progress.OperationLock || isSleep && !isPoll && !s.isTimerDue(pending) {
-		return
+		return nil
 	}
 	awaited := &enginepb.AwaitedOperation{Id: pending.Id, IsSelect: pending.Kind == progress.OperationSelect && !isSleep, IsPoll: isPoll}
 	groups := s.listTopicOwners(cases)
 	if len(groups) > 0 {
-		awaited.Cases = bytes.Clone(cases)
+		awaited.Cases, awaited.ShardMapEpoch = bytes.Clone(cases), s.ShardMap.GetEpoch()
 	}
 	groups = append(groups, pending.Groups...)
 	slices.Sort(groups)
 	awaited.UncheckedGroups = slices.Compact(groups)
 	index, _ := t.searchAwaited(pending.Id)
 	t.Cancellation.Awaited = slices.Insert(t.Cancellation.Awaited, index, awaited)
-	for _, group := range awaited.UncheckedGroups {
+	return awaited
+}
+
+// sendChecks has no effect if awaited is nil.
+func (s *State) sendChecks(t *Transaction, awaited *enginepb.AwaitedOperation) {
+	for _, group := range awaited.GetUncheckedGroups() {
 		s.sendCheck(t, awaited, int(group))
+	}
+}
+
+// addCheck asks group again, unless its answer is still awaited.
+func (s *State) addCheck(t *Transaction, awaited *enginepb.AwaitedOperation, group int) {
+	if !slices.Contains(awaited.UncheckedGroups, uint32(group)) {
+		awaited.UncheckedGroups = append(awaited.UncheckedGroups, uint32(group))
+		s.sendCheck(t, awaited, group)
 	}
 }
 
@@ -102,16 +115,14 @@ func (s *State) sendCheck(t *Transaction, awaited *enginepb.AwaitedOperation, gr
 func (s *State) repeatAllChecks(t *Transaction) {
 	t.Cancellation.Sequence = s.TakeSequence()
 	for _, awaited := range t.Cancellation.Awaited {
-		for _, group := range awaited.UncheckedGroups {
-			s.sendCheck(t, awaited, int(group))
-		}
+		s.sendChecks(t, awaited)
 	}
 }
 
 // HandleChecked records an owner's answer to a CHECK.
 func (s *State) HandleChecked(source int, message *exchange.Message) {
 	t := s.expireOrModifyTransaction(message.Transaction)
-	if t == nil || t.Cancellation.GetSequence() != message.Check.Cancellation {
+	if t == nil || t.Cancellation == nil || t.Cancellation.Sequence != message.Check.Cancellation {
 		return
 	}
 	c := t.Cancellation
@@ -132,12 +143,15 @@ func (s *State) HandleChecked(source int, message *exchange.Message) {
 	awaited.UncheckedGroups = slices.Delete(awaited.UncheckedGroups, index, index+1)
 	s.scheduleReview(t)
 	switch pending := t.FindPending(awaited.Id); {
+	case len(awaited.Cases) > 0 && awaited.ShardMapEpoch != s.ShardMap.GetEpoch():
+		// No move freezes the waiters of a topic, so its new owner may have accepted a publication before this group had the map.
+		awaited.ShardMapEpoch = s.ShardMap.GetEpoch()
+		for _, owner := range s.listTopicOwners(awaited.Cases) {
+			s.addCheck(t, awaited, int(owner))
+		}
 	case source != s.Group && slices.Contains(s.listTopicOwners(awaited.Cases), uint32(source)):
 		// The home group now has the copies of the earlier publications, whose wake-ups may be unfinished.
-		if !slices.Contains(awaited.UncheckedGroups, uint32(s.Group)) {
-			awaited.UncheckedGroups = append(awaited.UncheckedGroups, uint32(s.Group))
-			s.sendCheck(t, awaited, s.Group)
-		}
+		s.addCheck(t, awaited, s.Group)
 	case len(awaited.UncheckedGroups) > 0:
 	case pending == nil && s.participant.HasEarlyPublication(c, awaited.Cases):
 		s.countAsWork(t, awaited.Id)
@@ -173,9 +187,10 @@ func (s *State) observeGrant(t *Transaction, source int, choice *programpb.Choic
 	if !awaited.GetIsSelect() || choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
 		return
 	}
-	cut := core.FindCut(t.Cancellation, source)
-	isEarly := sequence == exchange.EarlyPublication ||
-		slices.Contains(awaited.UncheckedGroups, uint32(source)) && (cut == nil || sequence <= cut.Sequence)
+	originGroup, originSequence := core.SplitReference(sequence)
+	cut := core.FindCut(t.Cancellation, originGroup)
+	isEarly := sequence == exchange.EarlyPublication || sequence != exchange.LatePublication &&
+		slices.Contains(awaited.UncheckedGroups, uint32(source)) && (cut == nil || originSequence <= cut.Sequence)
 	if isEarly && t.FindPending(awaited.Id) != nil { // Otherwise another answer has won.
 		t.Cancellation.EarlyOperations = append(t.Cancellation.EarlyOperations, progress.GetOperationID(awaited.Id))
 	}

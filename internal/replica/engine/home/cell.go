@@ -42,7 +42,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 		len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
 	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil || t.ScanNumber != 0 ||
 		t.RetentionStartTime != 0 || t.RetentionEndTime != 0 || t.AncestorStartTime != 0 || len(t.FollowUpReservations) > 0 ||
-		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations) > 0
+		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations) > 0 || t.AwaitsArchivedAbort
 	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.QuarantinedRequests)+len(t.MigrationSequences) > 0
 	flags := tables.EncodeFlag(transactionIsRunnable, t.Runnable) |
 		tables.EncodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
@@ -76,7 +76,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations,
 			FollowUpReservations: t.FollowUpReservations, ScanNumber: t.ScanNumber,
 			RetentionStartTime: t.RetentionStartTime, RetentionEndTime: t.RetentionEndTime, AncestorStartTime: t.AncestorStartTime,
-			CancelledFetches: t.CancelledFetches, Annotations: t.Annotations,
+			CancelledFetches: t.CancelledFetches, Annotations: t.Annotations, AwaitsArchivedAbort: t.AwaitsArchivedAbort,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
 			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, SentRequests: t.SentRequests,
 			MissedDeadline: t.MissedDeadline, FollowUp: t.FollowUp, ParentAbort: t.ParentAbort, QuarantinedRequests: t.QuarantinedRequests,
@@ -122,7 +122,7 @@ func (t *Transaction) DecodeCell(content []byte) {
 		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
 		t.RetentionStartTime, t.RetentionEndTime, t.AncestorStartTime = extension.RetentionStartTime, extension.RetentionEndTime, extension.AncestorStartTime
 		t.DeadlineExtensions, t.ScanNumber, t.FollowUpReservations = extension.DeadlineExtensions, extension.ScanNumber, extension.FollowUpReservations
-		t.CancelledFetches, t.UnconfirmedReceipts = extension.CancelledFetches, extension.UnconfirmedReceipts
+		t.CancelledFetches, t.UnconfirmedReceipts, t.AwaitsArchivedAbort = extension.CancelledFetches, extension.UnconfirmedReceipts, extension.AwaitsArchivedAbort
 	}
 	t.local.Home = int(r.ReadNumber())
 	t.local.ReadFields(r)

@@ -265,7 +265,10 @@ func (s *State) reportAbort(t *Transaction) {
 	s.timers.Delete(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
 	s.abortedDeadlines.Delete(memory.Event{Time: uint64(t.GetDeadline()), Subject: t.Number})
 	s.extensions.removeTransaction(t)
-	s.timers.Delete(t.getArchivalTimer())
+	if timer := t.getArchivalTimer(); s.timers.Contains(timer) {
+		s.timers.Delete(timer)
+		s.resumeFollowUp(t)
+	}
 	outcome := s.History.NewOutcome()
 	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message
 	outcome.Result = progress.FindStageStart(t.Record).GetResult()

@@ -43,12 +43,10 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 		RetentionStartTime: t.RetentionStartTime, RetentionEndTime: t.RetentionEndTime,
 		ForbidsAbort: t.ForbidsAbort, SentRequests: t.SentRequests, MissedDeadline: t.MissedDeadline,
 		FollowUp: core.ExportStart(t.FollowUp), FollowUpReservations: t.FollowUpReservations, ParentAbort: t.ParentAbort, Annotations: t.Annotations,
+		Cancellation: exportCancellation(t.Cancellation),
 	}
 	if earliest := t.getEarliestDeadline(); earliest != row.Deadline {
 		row.EarliestDeadline = earliest
-	}
-	if t.Cancellation.GetIsRequested() {
-		row.CancellationRequestTime = t.Cancellation.StartTime
 	}
 	if ending := t.Ending; t.IsHeld() {
 		row.IsHeldAfterPanic, row.PanicDiagnostic, row.MayHaveReadDamagedKey = true, ending.Diagnostic, ending.IsQuarantined

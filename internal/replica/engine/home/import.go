@@ -24,9 +24,13 @@ func (s *State) PrefetchImport(rows []*exportpb.Transaction) {
 	s.PrefetchRecords()
 }
 
-// ImportTransaction adds a transaction from an export of formatVersion, with its holds and timers.
-func (s *State) ImportTransaction(row *exportpb.Transaction, formatVersion uint32) {
+// ImportTransaction adds a transaction from an export of formatVersion, with its holds and timers. findCut returns the position of
+// this group at a time, for a formatVersion below FirstVersionWithCuts.
+func (s *State) ImportTransaction(row *exportpb.Transaction, formatVersion uint32, findCut func(time int64) *enginepb.GroupCut) {
 	t := s.importTransaction(row, formatVersion)
+	if formatVersion < FirstVersionWithCuts {
+		s.deriveCancellation(t, row.CancellationRequestTime, findCut)
+	}
 	s.participant.IndexHolds(&t.local)
 	s.transactions.EvictRecord(t)
 }
@@ -71,6 +75,7 @@ func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint3
 	s.timers.ImportMonotonicTimer(row.DeadlineMonotonicTime, timers.Deadline, 0, t.Number)
 	s.importWaits(t, row)
 	s.importRestoreHolds(t, row)
+	s.importCancellation(t, row.Cancellation)
 	s.indexTransaction(t)
 	return t
 }
@@ -96,19 +101,6 @@ func (s *State) importAbortState(t *Transaction, row *exportpb.Transaction) {
 	}
 	if row.MissedDeadline != 0 {
 		s.Root.OverdueTransactionCount++
-		s.timers.Insert(timers.New(0, timers.ImportedCancellation, 0, t.Number))
-	}
-	if row.CancellationRequestTime != 0 {
-		s.timers.Insert(timers.New(0, timers.ImportedCancellation, 1, t.Number))
-	}
-}
-
-// RepeatCancellation is called when a timers.ImportedCancellation has fired.
-func (s *State) RepeatCancellation(number uint64, isRequested bool) {
-	if t := s.transactions.FindRecord(number); t != nil && isRequested {
-		s.requestCancellation(t.Id, func(*Transaction) {}) // The annotations already have its subjects.
-	} else if t != nil {
-		s.scheduleReview(t)
 	}
 }
 

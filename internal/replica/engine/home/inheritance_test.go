@@ -52,10 +52,12 @@ var transactionFieldRules = map[protoreflect.Name]fieldRules{
 	"duration":             {stage: copied, exportField: "deadline"},
 	"has_default_deadline": {stage: copied},
 	"missed_deadline":      {stage: copied},
-	"cancellation":         {stage: copied, exportField: "cancellation_request_time"},
+	"cancellation":         {stage: copied},
 	"parent_abort":         {stage: copied},
 	"topic_cursors":        {stage: copied},
 	"deadline_extensions":  {stage: copied, exportField: "earliest_deadline"},
+	// The aborting parent keeps the shard from moving, and a drain ends its wait for the archive.
+	"awaits_archived_abort": {exportField: notExported},
 	// The cursors of scans end with a move or an upgrade.
 	"scan_number": {stage: derived, exportField: notExported},
 	// Retention begins with the first stage, and ends no earlier than limits.DefaultDeadline after the present one began.

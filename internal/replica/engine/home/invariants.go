@@ -51,6 +51,7 @@ func (s *State) checkTransaction(c *core.Checker, t *Transaction) {
 	c.Require(number == t.Number, "ID %q leads to transaction %d, expected %d", t.Id, number, t.Number)
 	c.Require(s.HasContinued(t.Number) == (t.GetCommittedStageCount() > 0),
 		"the index of later stages contradicts transaction %q with %d committed ones", t.Id, t.GetCommittedStageCount())
+	c.Require(s.extensions.followUps.Contains(t.getScanNumber()) == (len(t.ParentAbort) > 0), "the index of follow-ups contradicts transaction %q", t.Id)
 	for timer := range t.visitTimers {
 		s.timers.RequireTimer(c, timer)
 	}

@@ -29,13 +29,8 @@ func (s *State) BeginScan() ScanCursor {
 // ContinueScan advances cursor over at most timerLimit deadlines, and calls visit for each transaction until it
 // returns false. It reports whether the scan is complete.
 func (s *State) ContinueScan(cursor *ScanCursor, timerLimit int, visit func(*Transaction) bool) (isComplete bool) {
-	return s.ContinueScanAfter(cursor, 0, timerLimit, visit)
-}
-
-// ContinueScanAfter is ContinueScan without the transactions of an earlier scan, which had previousLastNumber.
-func (s *State) ContinueScanAfter(cursor *ScanCursor, previousLastNumber uint64, timerLimit int, visit func(*Transaction) bool) (isComplete bool) {
 	for i := range timerLimit {
-		if i%tables.PrefetchBatchSize == 0 && previousLastNumber == 0 {
+		if i%tables.PrefetchBatchSize == 0 {
 			s.prefetchScan(*cursor)
 		}
 		timer, exists := s.seekScanPosition(cursor)
@@ -43,11 +38,21 @@ func (s *State) ContinueScanAfter(cursor *ScanCursor, previousLastNumber uint64,
 			return true
 		}
 		cursor.Next = getSuccessor(timer)
-		if timer.Value > previousLastNumber && s.isScanned(cursor, timer) && !visit(s.FindTransaction(s.extensions.getPresentNumber(timer))) {
+		if s.isScanned(cursor, timer) && !visit(s.FindTransaction(s.extensions.getPresentNumber(timer))) {
 			break
 		}
 	}
 	return false
+}
+
+// FindNextFollowUp returns the open follow-up with the least scan number of at least firstNumber, or nil. That number is above
+// Root.sequence of any state before its parent's abort.
+func (s *State) FindNextFollowUp(firstNumber uint64) (t *Transaction, scanNumber uint64) {
+	scanNumber, exists := s.extensions.followUps.Seek(firstNumber)
+	if !exists {
+		return nil, 0
+	}
+	return s.FindTransaction(s.extensions.getPresentNumber(memory.Item{Value: scanNumber})), scanNumber
 }
 
 // extensionIndex lets a scan visit each transaction at the deadline that it had when the scan began, and under one number
@@ -59,6 +64,8 @@ type extensionIndex struct {
 	// aliases maps each scan_number to the present number, and aliasedNumbers has the latter.
 	aliases        tables.Set[aliasRow]
 	aliasedNumbers tables.Set[uint64]
+	// followUps has the scan numbers of the transactions with a parent_abort.
+	followUps tables.Set[uint64]
 }
 
 type extensionRow struct{ number, sequence, previousDeadline uint64 }
@@ -91,6 +98,9 @@ func (x *extensionIndex) addTransaction(t *Transaction) {
 		x.updatePosition(tables.Insert, t, extension)
 	}
 	x.updateAlias(tables.Insert, t)
+	if len(t.ParentAbort) > 0 {
+		x.followUps.Insert(t.getScanNumber())
+	}
 }
 
 func (x *extensionIndex) removeTransaction(t *Transaction) {
@@ -98,6 +108,9 @@ func (x *extensionIndex) removeTransaction(t *Transaction) {
 		x.updatePosition(tables.Delete, t, extension)
 	}
 	x.updateAlias(tables.Delete, t)
+	if len(t.ParentAbort) > 0 {
+		x.followUps.Delete(t.getScanNumber())
+	}
 	t.DeadlineExtensions, t.ScanNumber = nil, 0
 }
 

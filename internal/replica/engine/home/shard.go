@@ -10,7 +10,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
-	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
 // AppendShards appends the shard of the ID, and those of the holds and effects in this group.
@@ -88,31 +87,6 @@ func (s *State) AdoptTransaction(row *exportpb.Transaction) *holds.Participation
 	return &t.local
 }
 
-// AdoptCancellation replaces the repetition of the cancellation of an adopted transaction by c, whose checks are complete.
-func (s *State) AdoptCancellation(number uint64, c *enginepb.Cancellation) {
-	t := s.transactions.ModifyRecord(number)
-	s.timers.Delete(timers.New(0, timers.ImportedCancellation, 1, number))
-	t.Cancellation = c
-	s.Root.CancellationCount++
-	s.updateCancellation(t, uint32(s.Group))
-	s.stalled.Insert(number)
-}
-
-// updateCancellation is called when t or one of its holds has moved to target. Unfinished checks begin again.
-func (s *State) updateCancellation(t *Transaction, target uint32) {
-	switch c := t.Cancellation; {
-	case c == nil:
-	case len(c.Awaited) == 0:
-		// The moved messages follow that cut, whatever their age.
-		c.Cuts = slices.DeleteFunc(c.Cuts, func(cut *enginepb.GroupCut) bool { return cut.Group == target })
-	default:
-		t.Cancellation = nil
-		s.Root.CancellationCount--
-		s.timers.Insert(timers.New(0, timers.ImportedCancellation, uint32(tables.EncodeFlag(1, c.IsRequested)), t.Number))
-		s.stalled.Insert(t.Number)
-	}
-}
-
 // holdMove adapts the lists of groups in a transaction to the move of some of its holds.
 type holdMove struct {
 	*enginepb.MovedHolds
@@ -143,6 +117,11 @@ func (m *holdMove) updateGroups(operationID uint32, groups []uint32) []uint32 {
 	return groups
 }
 
+// updateUncheckedGroups lets the target answer for the source, as it does for a diverted grant.
+func (m *holdMove) updateUncheckedGroups(groups []uint32) []uint32 {
+	return m.replaceSource(groups, true, slices.Contains(groups, m.source))
+}
+
 func (m *holdMove) updateOwner(operationID, owner uint32) uint32 {
 	if owner == m.source && m.isMoved(operationID) {
 		return m.target
@@ -168,7 +147,12 @@ func (s *State) ApplyMovedHolds(move *enginepb.Move, moved *enginepb.MovedHolds)
 	}
 	t.Participants = m.updateParticipants(t.Participants)
 	s.updateRemoteWaits(t)
-	s.updateCancellation(t, move.Target)
+	if t.Cancellation != nil {
+		for _, awaited := range t.Cancellation.Awaited {
+			awaited.UncheckedGroups = m.updateUncheckedGroups(awaited.UncheckedGroups)
+		}
+		s.scheduleChecks(t)
+	}
 }
 
 // ApplyMovedReservations is ApplyMovedHolds for granted reservations, which concern no wait and no cancellation.
@@ -188,6 +172,9 @@ func ApplyMovedHoldsToRow(move *enginepb.Move, moved *enginepb.MovedHolds, row *
 	}
 	for _, receipt := range row.UnconfirmedReceipts {
 		receipt.Owner = m.updateOwner(receipt.Operation, receipt.Owner)
+	}
+	for _, awaited := range row.Cancellation.GetAwaited() {
+		awaited.UncheckedGroups = m.updateUncheckedGroups(awaited.UncheckedGroups)
 	}
 	row.Participants = m.updateParticipants(row.Participants)
 }

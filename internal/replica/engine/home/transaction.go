@@ -74,7 +74,7 @@ func (t *Transaction) resetEnding() *enginepb.Ending {
 
 // IsRunnable reports whether the transaction waits for a step.
 func (t *Transaction) IsRunnable() bool {
-	return !t.Deleted && t.Phase == phaseRunning && t.Runnable && t.permitsStep()
+	return !t.Deleted && t.Phase == phaseRunning && t.Runnable && !t.AwaitsArchivedAbort && t.permitsStep()
 }
 
 // IsSuspended reports whether the transaction waits for the answer to an operation.

@@ -68,7 +68,7 @@ const (
 	HeldMessage   Kind = 61 // The next renewal of the receipt of a granted message, by reference.
 	Deferral      Kind = 62 // The end of the time in which a withdrawable grant defers timeouts, by reference.
 
-	ImportedCancellation Kind = 40 // The repetition of an imported cancellation. Its operation ID is 1 if a client has requested it.
+	ImportedCancellation Kind = 40 // The repetition of the checks of a cancellation, after an import or a move.
 	QuarantinedRequest   Kind = 41 // The repetition of a transaction's request for a quarantined key.
 	Check                Kind = 80 // The repetition of a check of a cancellation.
 

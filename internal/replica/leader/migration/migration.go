@@ -4,7 +4,7 @@
 //
 // Each group works through chunks of at most 1,024 transactions, one at a time, and waits while starts wait for over 25 ms.
 // A transaction that advances during its replay is replayed again, up to eight times. A stage that is committing is awaited for
-// up to 5 s, and further scans find the follow-ups that have begun meanwhile. Once three replays of a chunk have
+// up to 5 s. Further scans find the follow-ups that have begun meanwhile, and the last one reports those that remain. Once three replays of a chunk have
 // exhausted their workers, those that still wait after 10 s are reported as not replayed. A change of leader can drop one
 // chunk from the count of migrated transactions; the list of deployments is exact.
 package migration
@@ -14,6 +14,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -41,8 +42,8 @@ const (
 	// An ending transaction is examined at endingPollInterval, up to maxEndingPollCount times.
 	endingPollInterval = 20 * time.Millisecond
 	maxEndingPollCount = 250
-	// maxScanCount lets a migration reach the follow-up of a follow-up. A longer chain is reported.
-	maxScanCount = 3
+	// lastScanIndex lets a migration reach the follow-up of a follow-up. A longer chain is reported.
+	lastScanIndex = 3
 )
 
 // Request asks for the next chunk of a migration.
@@ -83,10 +84,10 @@ type Chunk struct {
 }
 
 // cursor is the position of a migration. A follow-up opens on its parent's deployment, so each scan after the first visits
-// those that are newer than PreviousLastNumber.
+// those that have begun since the start of the previous one, from NextFollowUpNumber to Scan.LastNumber.
 type cursor struct {
 	Scan                          engine.ScanCursor
-	PreviousLastNumber, ScanIndex uint64
+	NextFollowUpNumber, ScanIndex uint64
 }
 
 // job is the migration of one transaction, through all its stages.
@@ -167,30 +168,37 @@ func (m *Migrator) scanTransactions(c *Chunk) {
 	visit := func(t stateview.MigrationCandidate) bool {
 		transactionCount++
 		byteCount += len(t.Input) + len(t.Record)
-		if (t.Deployment != c.target.Number || t.Status == stateview.Held) && (c.cursor.ScanIndex == 0 || t.IsFollowUp) {
+		if t.Deployment != c.target.Number || t.Status == stateview.Held {
 			c.unfinishedCount++
 			m.advanceJob(c, &job{id: strings.Clone(t.ID), program: strings.Clone(t.Program)})
 		}
 		return transactionCount < maxChunkTransactions && byteCount < maxChunkBytes
 	}
-	c.isScanComplete = !hasSources || m.reader.ScanCandidates(&c.cursor.Scan, c.cursor.PreviousLastNumber, maxChunkTimers, visit)
+	switch cursor := c.cursor; {
+	case !hasSources:
+		c.isScanComplete = true
+	case cursor.ScanIndex == 0:
+		c.isScanComplete = m.reader.ScanCandidates(&cursor.Scan, maxChunkTimers, visit)
+	case cursor.ScanIndex < lastScanIndex:
+		c.isScanComplete = m.reader.ScanFollowUps(&cursor.NextFollowUpNumber, cursor.Scan.LastNumber, visit)
+	default:
+		// The last scan has no bound and awaits nothing. It ends in a state in which it has seen the open end of every chain.
+		failureCount := len(c.result.Failures)
+		c.isScanComplete = m.reader.ScanFollowUps(&cursor.NextFollowUpNumber, math.MaxUint64, visit) || len(c.result.Failures) > failureCount
+	}
 	m.finishTransaction(c)
 }
 
 // advanceJob makes the next attempt, unless the previous one has succeeded or none is left.
 func (m *Migrator) advanceJob(c *Chunk, j *job) {
-	// No later scan would find the follow-up of a transaction that ends during the last one.
-	isLastScan := c.cursor.ScanIndex+1 >= maxScanCount
+	isLastScan := c.cursor.ScanIndex >= lastScanIndex
 	switch t, isOpen := m.reader.FindCandidate(j.id); {
 	case isOpen && t.Deployment == c.target.Number && (j.attemptCount > 0 || t.Status != stateview.Held):
 		c.result.MigratedCount++
 		m.finishTransaction(c)
-	case !isOpen && isLastScan && slices.Contains(c.target.Manifest.Programs, j.program):
-		m.reportFailure(c, stateview.Transaction{ID: j.id, Program: j.program},
-			"it has ended during the last scan, and may have started another follow-up; migrate again, or pause its deployment first")
-	case !isOpen || t.IsFinal && (!isLastScan || j.attemptCount+j.endingPollCount == 0):
+	case !isOpen || t.IsFinal:
 		m.finishTransaction(c)
-	case t.IsEnding && j.endingPollCount < maxEndingPollCount:
+	case t.IsEnding && j.endingPollCount < maxEndingPollCount && !isLastScan:
 		j.endingPollCount++
 		m.After(endingPollInterval, func() {
 			if !m.isClosed {
@@ -200,6 +208,8 @@ func (m *Migrator) advanceJob(c *Chunk, j *job) {
 	case !slices.Contains(c.target.Manifest.Programs, t.Program):
 		c.result.OtherProgramCount++
 		m.finishTransaction(c)
+	case isLastScan:
+		m.reportFailure(c, t.Transaction, "it continues a chain of follow-ups that has outlasted each scan; migrate again, or pause its deployment first")
 	case t.IsEnding:
 		m.reportFailure(c, t.Transaction, "it waits for an outcome that may begin a next stage or a follow-up; migrate again, or pause its deployment first")
 	case j.attemptCount == maxMigrationAttempts:
@@ -293,10 +303,10 @@ func (m *Migrator) finishTransaction(c *Chunk) {
 		encoded, _ := binary.Append(nil, binary.BigEndian, c.cursor) // A struct of integers always encodes.
 		c.result.Cursor = hex.EncodeToString(encoded)
 		m.answerChunk(c, &c.result, nil)
-	case c.isDryRun || c.cursor.ScanIndex+1 >= maxScanCount:
+	case c.isDryRun || c.cursor.ScanIndex >= lastScanIndex:
 		m.answerChunk(c, &c.result, nil)
 	default:
-		c.cursor, c.unfinishedCount = &cursor{m.State.BeginScan(), c.cursor.Scan.LastNumber, c.cursor.ScanIndex + 1}, 1
+		c.cursor, c.unfinishedCount = &cursor{m.State.BeginScan(), c.cursor.Scan.LastNumber + 1, c.cursor.ScanIndex + 1}, 1
 		m.scanTransactions(c)
 	}
 }

@@ -1,14 +1,12 @@
 package schedules
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -31,13 +29,9 @@ func (s *scenario) readUnarchivedFollowUp(isArchiveUnreachable bool) bool {
 	return isTransferred && cut.LossCause == "" && cut.Groups[0].Point.HistorySequence <= earlierSequence
 }
 
-func TestKnownIssueFollowUpCommitsBeforeTheAbortIsArchived(t *testing.T) {
+func TestFollowUpWaitsUntilTheArchiveHasTheAbort(t *testing.T) {
 	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
 		s.require(!s.readUnarchivedFollowUp(false), "a reachable archive lacks the abort")
-		var violation error
-		if s.readUnarchivedFollowUp(true) {
-			violation = errors.New("an exact restore lacks an abort whose follow-up a client has read")
-		}
-		testkit.ExpectFailure(s.t, violation)
+		s.require(!s.readUnarchivedFollowUp(true), "an exact restore lacks an abort whose follow-up a client has read")
 	})
 }

@@ -1,7 +1,6 @@
 package schedules
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // migrateChunks migrates group 0 to compatibleVersion, and calls betweenChunks before each chunk but the first.
@@ -36,7 +34,7 @@ func (s *scenario) migrateChunks(betweenChunks func()) (failureCount int) {
 	}
 }
 
-func TestKnownIssueMigrationMissesAChainOfFollowUps(t *testing.T) {
+func TestMigrationMovesOrReportsAChainOfFollowUps(t *testing.T) {
 	// Every scan needs several chunks for the deadlines of waiterCount transactions, which precede that of the chain.
 	const waiterCount, batchSize, chainLength = 4100, 820, 8
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
@@ -65,14 +63,10 @@ func TestKnownIssueMigrationMissesAChainOfFollowUps(t *testing.T) {
 		}
 
 		failureCount := s.migrateChunks(abortChainHead)
-		var violation error
-		if failureCount == 0 && s.findDeployment(1).OpenTransactionCount > 0 {
-			violation = errors.New("the migration reports no failure, and version 1 still has an open transaction")
-		}
+		s.require(failureCount > 0 || s.findDeployment(1).OpenTransactionCount == 0, "the migration reports no failure, and version 1 still has an open transaction")
 		failureCount = s.migrateChunks(func() {})
 		openCount := s.findDeployment(1).OpenTransactionCount
 		s.require(failureCount == 0 && openCount == 0, "a migration without aborts has %d failures and leaves %d transactions, expected 0", failureCount, openCount)
-		testkit.ExpectFailure(s.t, violation)
 
 		s.publishNews()
 		s.World.RunFor(settleTime)
