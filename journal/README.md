@@ -171,6 +171,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [The CPU of a contract, by component](cpu-by-component.md)
 - [Threads, socket loops and other tuning](stage-threads.md)
 - [Why the main job was slower than in the third release](latency-of-the-main-job.md)
+- [Reading cached rows from a mapping](mapped-segments.md)
 
 ### Developer tools
 

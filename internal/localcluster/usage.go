@@ -20,12 +20,13 @@ const (
 type Usage struct {
 	// CPUTime is user plus system time since Start, including processes that have exited. It never
 	// decreases. Its resolution is 10 ms per process.
-	CPUTime       time.Duration
+	CPUTime time.Duration
+	// ResidentBytes excludes the pages of mapped files, which belong to the page cache.
 	ResidentBytes int64
 	// WorkerResidentBytes is the part of ResidentBytes that belongs to workers.
 	WorkerResidentBytes int64
 	// PeakResidentBytes adds up the kernel's high-water marks of a node and its live workers, and keeps
-	// the highest sum that GetUsage or a kill has seen.
+	// the highest sum that GetUsage or a kill has seen. It includes the pages of mapped files.
 	PeakResidentBytes int64
 }
 
@@ -103,7 +104,7 @@ func (t processTable) sumUsage(processID int) Usage {
 	status, _ := process.NewStatus()
 	usage := Usage{
 		CPUTime:           time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * clockTick,
-		ResidentBytes:     int64(status.VmRSS),
+		ResidentBytes:     int64(status.VmRSS - status.RssFile),
 		PeakResidentBytes: int64(status.VmHWM),
 	}
 	for _, child := range t[processID] {
@@ -112,7 +113,7 @@ func (t processTable) sumUsage(processID int) Usage {
 			usage.addUsage(t.sumUsage(child.PID))
 		}
 	}
-	usage.WorkerResidentBytes = usage.ResidentBytes - int64(status.VmRSS)
+	usage.WorkerResidentBytes = usage.ResidentBytes - int64(status.VmRSS-status.RssFile)
 	return usage
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/platform/eventloop"
+	"github.com/gendry-freight/reprise/internal/platform/filemapping"
 	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/platform/objectstore"
 	"github.com/gendry-freight/reprise/internal/program/workerpool"
@@ -117,6 +118,7 @@ func (n *node) runInstance(ctx context.Context) error {
 		DataCacheBytes:    getDataCacheBytes(configured.settings.DataCacheBytes),
 		IsPreferredLeader: config.Topology.LeaderZone != "" && config.Topology.LeaderZone == n.getClusterAddresses().GetNode(config.Self).Zone,
 		Statistics:        n.metrics.Statistics,
+		MapFile:           filemapping.MapFile,
 		MarkerFileSystem:  disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
 		ListUnusedDeployments: func(done func(ids []string)) {
 			watchers.Go(func() {

@@ -48,3 +48,17 @@ type NonblockingReader interface {
 	// range, for which a later ReadAt waits.
 	TryReadAt(buffer []byte, offset int64) bool
 }
+
+// FileMapper maps the first byteCount bytes of file, which must not change. It returns nil if it cannot.
+type FileMapper func(file File, byteCount int) Mapping
+
+// Mapping is a shortcut to the cached pages of a file. It is safe for concurrent use, also with Close.
+type Mapping interface {
+	io.Closer
+	// IsUsable is false for some time after a read of any Mapping has waited for the disk or has failed.
+	IsUsable() bool
+	// TryCopy reports whether it has filled buffer. Otherwise the caller reads the File, which also reports any error.
+	TryCopy(buffer []byte, offset int) bool
+	// GetPrefetchRange returns a range of the mapping, for prefetch instructions. Reading it may crash the process.
+	GetPrefetchRange(offset, byteCount int) []byte
+}

@@ -106,7 +106,7 @@
 //
 // # Storage
 //
-// Apply reads rows from segments in batches, and waits for those that are not in the page cache. It does not wait for
+// Apply reads rows from mapped segments in batches, and waits for those that are not in the page cache. It does not wait for
 // counters and maps: a replica first loads the values that an entry names. Any other value that it can need, such as a
 // counter with a reservation, stays in memory.
 //

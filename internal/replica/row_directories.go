@@ -28,6 +28,7 @@ type rowDirectories struct {
 	fileSystem platform.FileSystem
 	directory  string
 	cacheBytes int
+	mapFile    platform.FileMapper
 	// submitReads is nil outside a running replica.
 	submitReads func(job func())
 	corruption  atomic.Pointer[error]
@@ -41,7 +42,7 @@ type rowDirectories struct {
 func newRowDirectories(config Config) *rowDirectories {
 	return &rowDirectories{
 		fileSystem: config.FileSystem, directory: filepath.Join(config.Directory, "data", rowDirectoryName),
-		cacheBytes: config.Settings.StateCacheBytes, submitReads: newReadSubmitter(config.Loop),
+		cacheBytes: config.Settings.StateCacheBytes, mapFile: config.MapFile, submitReads: newReadSubmitter(config.Loop),
 	}
 }
 
@@ -61,6 +62,7 @@ func (d *rowDirectories) createStore(stateDirectory string, isReadOnly bool) (*m
 		d.createdCount++
 	}
 	config.Files = rowstore.New(d.fileSystem, filepath.Join(d.directory, strconv.Itoa(d.createdCount)))
+	config.Files.MapFile = d.mapFile
 	store := memory.NewCellStore(config)
 	d.workingCopies = append(d.workingCopies, store)
 	if err == nil && stateDirectory != "" {

@@ -49,6 +49,8 @@ type CellStore struct {
 	// scrubbedName is that of the last segment that StartScrub has selected.
 	scrubbedName string
 	readAhead    readAhead
+	// newestSegment is nil or stands for all segments in CanReadAhead. It may be closed.
+	newestSegment *rowstore.Segment
 }
 
 // CellStatistics differs between replicas, and must not affect replicated state.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/platform/filemapping"
 	"github.com/gendry-freight/reprise/internal/replica/rowstore"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -471,10 +472,20 @@ func TestMemoryAndFilesStayLevelUnderChurn(t *testing.T) {
 // This test needs the race detector, and also covers disk.OS.
 func TestJobsRunConcurrentlyWithWrites(t *testing.T) {
 	t.Parallel()
+	runJobsBesideWrites(t, nil)
+}
+
+func TestMappedSegmentsHaveTheSameCells(t *testing.T) {
+	t.Parallel()
+	runJobsBesideWrites(t, filemapping.MapFile)
+}
+
+func runJobsBesideWrites(t *testing.T, mapFile platform.FileMapper) {
 	m := newStoreModel(t, 8, CellStoreConfig{})
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	m.store = NewCellStore(CellStoreConfig{Files: rowstore.New(disk.OS{}, t.TempDir()), CacheBytes: 1, SubmitReads: readers.Go})
+	m.store.GetFiles().MapFile = mapFile
 	m.store.AddTable(m.table)
 	defer m.store.GetFiles().Close()
 	for range 30 {

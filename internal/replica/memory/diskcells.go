@@ -121,6 +121,7 @@ func (d *diskCells) addFile(opened *rowstore.Segment) *cellFile {
 	// The recent rows and those of the jobs may be from the slot's previous file.
 	d.pendingReads = pendingReads{}
 	d.recentRows = new([1 << recentRowBits]recentRow)
+	d.store.newestSegment = opened
 	d.files[slot] = &cellFile{Segment: opened, slot: slot, live: newBitmap(opened.GetRowCount())}
 	return d.files[slot]
 }
@@ -166,6 +167,10 @@ func (d *diskCells) loadRow(source location) []byte {
 		return row
 	}
 	file, row := d.allocateRow(source)
+	if file.CopyMappedRow(source.getRowIndex(), row) {
+		d.store.statistics.CachedReadCount++
+		return row
+	}
 	d.store.statistics.BlockingReadCount++
 	d.store.requireRead(file.ReadRow(source.getRowIndex(), row))
 	return row
@@ -236,6 +241,11 @@ func (d *diskCells) prefetchCells(keys []uint64, queue *PrefetchQueue) {
 	}
 	queue.Flush()
 	for _, source := range sources {
+		if file := d.files[source.getSlot()]; file.IsMapped() {
+			PrefetchSlice(file.GetMappedMemory(source.getRowIndex()))
+		}
+	}
+	for _, source := range sources {
 		if recent := d.getRecentRow(source); recent.row == nil || recent.source != source {
 			if row := d.tryLoadRow(source, queue); row != nil {
 				*recent = recentRow{source, row}
@@ -256,7 +266,8 @@ func (d *diskCells) tryLoadRow(source location, queue *PrefetchQueue) []byte {
 		return row
 	}
 	file, row := d.allocateRow(source)
-	if !file.TryReadRow(source.getRowIndex(), row) || len(row) > maxRecentRowBytes {
+	isFilled := file.CopyMappedRow(source.getRowIndex(), row) || file.TryReadRow(source.getRowIndex(), row)
+	if !isFilled || len(row) > maxRecentRowBytes {
 		return nil
 	}
 	d.store.statistics.CachedReadCount++

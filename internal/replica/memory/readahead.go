@@ -64,7 +64,7 @@ func (t *CellTable) AddReadAhead(key uint64) {
 // CanReadAhead reports whether StartReadAhead may have an effect. s may be nil.
 func (s *CellStore) CanReadAhead() bool {
 	count, _ := s.GetDiskUsage()
-	return count >= minReadAheadRows && s.config.SubmitReads != nil
+	return count >= minReadAheadRows && s.config.SubmitReads != nil && !s.newestSegment.IsMapped()
 }
 
 // StartReadAhead passes the reads of the announced cells that are on disk to CellStoreConfig.SubmitReads, in the order of their

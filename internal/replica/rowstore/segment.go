@@ -48,8 +48,10 @@ type extent struct {
 // Segment is an open file of rows. Its methods are safe for concurrent use. Their errors match platform.ErrCorrupt if
 // the file is damaged.
 type Segment struct {
-	name      string
-	file      platform.File
+	name string
+	file platform.File
+	// mapping covers the rows, or is nil.
+	mapping   platform.Mapping
 	fileBytes int64
 	hashes    extent
 	batches   []batch
@@ -99,6 +101,26 @@ func (s *Segment) TryReadRow(rowIndex int, row []byte) bool {
 		return reader.TryReadAt(row, int64(s.GetRowOffset(rowIndex)))
 	}
 	return s.ReadRow(rowIndex, row) == nil
+}
+
+// IsMapped reports whether CopyMappedRow is likely to succeed.
+func (s *Segment) IsMapped() bool { return s.mapping != nil && s.mapping.IsUsable() }
+
+// GetMappedMemory returns the memory that CopyMappedRow reads, for prefetch instructions only. It requires IsMapped.
+func (s *Segment) GetMappedMemory(rowIndex int) []byte {
+	return s.mapping.GetPrefetchRange(s.GetRowOffset(rowIndex), s.GetRowSize(rowIndex))
+}
+
+// CopyMappedRow is ReadRow without a system call. It reports whether it has filled row.
+func (s *Segment) CopyMappedRow(rowIndex int, row []byte) bool {
+	return s.mapping != nil && s.mapping.TryCopy(row, s.GetRowOffset(rowIndex))
+}
+
+func (s *Segment) closeFile() error {
+	if s.mapping == nil {
+		return s.file.Close()
+	}
+	return errors.Join(s.mapping.Close(), s.file.Close())
 }
 
 // Hashes has the hash of each row of a segment. A read into it reuses its memory. The zero value is empty.

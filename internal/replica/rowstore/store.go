@@ -27,6 +27,9 @@ const Extension = ".rows"
 
 // Store is a directory of open segments. Its methods block, and are safe for concurrent use.
 type Store struct {
+	// MapFile, unless it is nil, maps each segment that is opened. It is set before any other use.
+	MapFile platform.FileMapper
+
 	fileSystem platform.FileSystem
 	directory  string
 
@@ -56,6 +59,9 @@ func (s *Store) Open(name string) (*Segment, error) {
 	segment := &Segment{name: name, file: file}
 	if err := segment.readFooter(); err != nil {
 		return nil, errors.Join(err, file.Close())
+	}
+	if s.MapFile != nil {
+		segment.mapping = s.MapFile(file, segment.GetRowOffset(segment.GetRowCount()))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -124,7 +130,7 @@ func (s *Store) Remove(segment *Segment) error {
 	s.mutex.Lock()
 	s.segments = slices.DeleteFunc(s.segments, func(other *Segment) bool { return other == segment })
 	s.mutex.Unlock()
-	return errors.Join(segment.file.Close(), s.fileSystem.RemoveAll(filepath.Join(s.directory, segment.name)))
+	return errors.Join(segment.closeFile(), s.fileSystem.RemoveAll(filepath.Join(s.directory, segment.name)))
 }
 
 // Close closes all segments, and leaves their files.
@@ -132,7 +138,7 @@ func (s *Store) Close() (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, segment := range s.segments {
-		err = errors.Join(err, segment.file.Close())
+		err = errors.Join(err, segment.closeFile())
 	}
 	s.segments = nil
 	return err

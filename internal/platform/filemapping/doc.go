@@ -1,0 +1,2 @@
+// Package filemapping implements platform.Mapping for the files of disk.OS.
+package filemapping
