@@ -16,6 +16,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [What a stage, a follow-up and a moved transaction inherit](stage-inheritance.md)
 - [A server that processes a stream beyond its GOAWAY](streams-beyond-goaway.md)
 - [A reused term hid lost commits](reused-term.md)
+- [Outputs after one round trip](stored-hashes.md)
 - [A damaged object of the archive raised no alarm](damaged-archive-object.md)
 
 ### Rules of format 5, which replace earlier entries on their subjects

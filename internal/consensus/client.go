@@ -105,6 +105,10 @@ func (c *Client) GetWriteDurations() (shortest, latest time.Duration) {
 	return c.view.shortestWrite, c.view.latestWrite
 }
 
+// GetShortestRoundTrip returns the least time in which a majority has answered one of a leader's recent heartbeats, or
+// zero. Unlike the round trip of a frame, it includes no wait for Apply.
+func (c *Client) GetShortestRoundTrip() time.Duration { return c.view.shortestRoundTrip }
+
 // StepDown transfers leadership, if this node has it, to the most suitable peer. The node then behaves
 // for a few seconds as if Application.CanLead returned false. ChangeRole reports the result.
 func (c *Client) StepDown() { c.requestTransfer(c.node.stepDown) }

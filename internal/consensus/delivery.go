@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,7 +38,7 @@ type nodeView struct {
 
 // tickSample is the part of a nodeView that changes too often to deliver each change.
 type tickSample struct {
-	shortestWrite, latestWrite time.Duration
+	shortestWrite, latestWrite, shortestRoundTrip time.Duration
 	// successorSlots has the bit 1<<slot for each peer to which the node would offer its leadership.
 	successorSlots uint8
 }
@@ -76,6 +77,7 @@ func (n *Node) buildView() nodeView {
 func (n *Node) takeTickSample() {
 	sample := &n.deliveries.sample
 	sample.shortestWrite, sample.latestWrite = n.getWriteDurations()
+	sample.shortestRoundTrip = slices.Min(n.lease.roundTrips[:])
 	sample.successorSlots = n.getSuccessorSlots()
 }
 

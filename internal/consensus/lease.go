@@ -19,6 +19,8 @@ const (
 	leaseContextPrefix = "lease at "
 	// leaseRoundTrips is the duration of a lease in round trips to a majority, within the limits of the Config.
 	leaseRoundTrips = 4
+	// roundTripSampleCount renewals span about half a second.
+	roundTripSampleCount = 3
 )
 
 // leaseState tells a leader when no earlier one has a valid lease; see platform.Lease.IsExclusive.
@@ -34,8 +36,9 @@ type leaseState struct {
 	nextRenewalTime time.Duration
 	// renewals holds the unconfirmed requests, the oldest first.
 	renewals []leaseRenewal
-	// roundTrips are the delays of the last two confirmations. The shorter one counts, so a pause extends no lease.
-	roundTrips [2]time.Duration
+	// roundTrips are the delays of the last confirmations, the latest first. The shorter of the first two counts for the
+	// lease, so a pause extends none.
+	roundTrips [roundTripSampleCount]time.Duration
 	// grantEndTimes and responseTerms are indexed by slot. The latter holds the highest term of a response.
 	grantEndTimes [platform.GroupSize]time.Duration
 	responseTerms [platform.GroupSize]uint64
@@ -106,7 +109,7 @@ func (n *Node) replaceLease() {
 	if l.own != nil {
 		l.own.SetExpiryTime(0, time.Time{})
 	}
-	l.own, l.nextRenewalTime, l.renewals, l.roundTrips = nil, 0, nil, [2]time.Duration{}
+	l.own, l.nextRenewalTime, l.renewals, l.roundTrips = nil, 0, nil, [roundTripSampleCount]time.Duration{}
 	if n.isLeader() {
 		l.own = platform.NewLease(n.stage)
 	}
@@ -133,7 +136,7 @@ func (n *Node) maintainLease() {
 	}
 	if now := n.stage.Now(); now >= l.nextRenewalTime {
 		minDuration := n.config.getMinLeaseDuration()
-		duration := min(max(minDuration, leaseRoundTrips*slices.Min(l.roundTrips[:])), n.config.getMaxLeaseDuration())
+		duration := min(max(minDuration, leaseRoundTrips*slices.Min(l.roundTrips[:2])), n.config.getMaxLeaseDuration())
 		l.nextRenewalTime = now + minDuration/4
 		l.renewals = append(l.renewals, leaseRenewal{requestTime: now, duration: duration, wallTime: n.stage.WallTime()})
 		n.sendReadIndex(binary.LittleEndian.AppendUint64([]byte(leaseContextPrefix), uint64(now)))
@@ -146,7 +149,8 @@ func (n *Node) confirmLease(states []raft.ReadState) {
 		encodedTime, isRenewal := bytes.CutPrefix(state.RequestCtx, []byte(leaseContextPrefix))
 		for isRenewal && len(l.renewals) > 0 && l.renewals[0].requestTime <= time.Duration(binary.LittleEndian.Uint64(encodedTime)) {
 			renewal := l.renewals[0]
-			l.renewals, l.roundTrips = l.renewals[1:], [2]time.Duration{l.roundTrips[1], n.stage.Now() - renewal.requestTime}
+			copy(l.roundTrips[1:], l.roundTrips[:])
+			l.renewals, l.roundTrips[0] = l.renewals[1:], n.stage.Now()-renewal.requestTime
 			l.own.SetExpiryTime(renewal.requestTime+renewal.duration, renewal.wallTime.Add(renewal.duration))
 		}
 	}

@@ -143,9 +143,10 @@ func (d *divergenceDetector) markDiverged(index uint64, cause string) {
 }
 
 // handleTick returns an error if the replica must be replaced. The error matches platform.ErrCorrupt for a rebuild.
-func (d *divergenceDetector) handleTick() error {
+// contradiction is a further reason for a reload, or nil.
+func (d *divergenceDetector) handleTick(contradiction error) error {
 	d.compareWithMajority()
-	suspicion := d.findSuspicion()
+	suspicion := cmp.Or(contradiction, d.findSuspicion())
 	if errors.Is(suspicion, errNoCommonHash) && !d.isDiverged {
 		d.alarms.raiseAlarm(alarmDiverged, statusTimeout, suspicion.Error()+"; each reloads its state from its disk, see docs/recovery.md")
 	}

@@ -109,7 +109,7 @@ func Open(config Config) (*Replica, error) {
 	// The shard map is checked first, so that a wrong topology leaves the history untouched.
 	err := r.checkStoredLog()
 	if err == nil {
-		r.replayCheck, err = openReplayCheck(env, config.FileSystem, config.Directory)
+		r.replayCheck, err = openReplayCheck(env, config.FileSystem, config.Directory, r.sendConfirmation)
 	}
 	var record *archiveRecord
 	if err == nil {
@@ -196,7 +196,7 @@ func (r *Replica) openHistory() (err error) {
 
 // handleHistoryCorruption blames the replay for a contradiction with blocks that a confirmed state has produced.
 func (r *Replica) handleHistoryCorruption(cause error) {
-	if errors.Is(cause, history.ErrContradiction) && r.replayCheck.isPending() {
+	if errors.Is(cause, history.ErrContradiction) && r.replayCheck.awaitsConfirmedHash() {
 		cause = newReplayError(cause)
 	}
 	r.stopForReplacement(cause)

@@ -46,8 +46,13 @@ func (d *delaySeries) updateMember(member Member, now time.Duration) {
 func (c *Collector) RecordConfirmation(slot int, index uint64) {
 	now := c.config.Loop.Now()
 	c.confirmationTimes[slot] = now
-	r := c.rounds[index]
-	if r == nil || (r.confirmed | r.answered).containsSlot(slot) {
+	if r := c.rounds[index]; r != nil {
+		c.recordFirstConfirmation(r, slot, now)
+	}
+}
+
+func (c *Collector) recordFirstConfirmation(r *attestationRound, slot int, now time.Duration) {
+	if (r.confirmed | r.answered).containsSlot(slot) {
 		return
 	}
 	r.confirmed |= 1 << slot
