@@ -87,10 +87,10 @@ type Channel uint8
 // The channels between nodes.
 const (
 	ChannelConsensus  Channel = iota // Raft, recovery and membership, within a group.
-	ChannelReplica                   // Attestations, outbox streams and reads.
+	ChannelReplica                   // Statuses, probes and reads.
 	ChannelTransfer                  // Transfers of executables, within a group.
 	ChannelHistory                   // History backfill, within a group.
-	ChannelScheduling                // Messages for a leader's scheduling stage.
+	ChannelScheduling                // Attestations and outbox streams, for a leader's scheduling stage.
 	ChannelSnapshot                  // Transfers of snapshots, within a group.
 	ChannelCount
 

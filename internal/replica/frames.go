@@ -1,9 +1,20 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
+
+// headerBatchInterval is how long the state stage may not know of a frame that the dispatcher has handled. A leader
+// gets thousands of those per second, and each would wake a thread.
+const headerBatchInterval = 10 * time.Millisecond
+
+type receivedFrame struct {
+	from  platform.NodeID
+	frame *peerpb.Frame
+}
 
 // Receive handles a message from another node. It is called on the stage of channel.
 func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payload []byte) {
@@ -46,12 +57,27 @@ func (r *Replica) receiveFrame(
 // receiveSchedulingFrame runs on the scheduling stage.
 func (r *Replica) receiveSchedulingFrame(from platform.NodeID, frame *peerpb.Frame) {
 	isForeign := r.shardMap.isForeign(frame)
-	if !isForeign {
-		r.scheduling.Receive(from, frame)
+	isHandled := !isForeign && r.scheduling.Receive(from, frame)
+	if !isForeign && from.Group == r.config.Self.Group {
+		return
 	}
-	if isForeign || from.Group != r.config.Self.Group {
-		r.config.Stages[platform.StageScheduling].PostTo(platform.StageState, func() { r.acceptHeader(from, frame) })
+	r.unpostedFrames = append(r.unpostedFrames, receivedFrame{from, frame})
+	if !isHandled {
+		r.postFrameHeaders()
+	} else if len(r.unpostedFrames) == 1 {
+		r.config.Stages[platform.StageScheduling].After(headerBatchInterval, r.postFrameHeaders)
 	}
+}
+
+// postFrameHeaders passes unpostedFrames from the scheduling stage to acceptHeader.
+func (r *Replica) postFrameHeaders() {
+	frames := r.unpostedFrames
+	r.unpostedFrames = nil
+	r.config.Stages[platform.StageScheduling].PostTo(platform.StageState, func() {
+		for _, received := range frames {
+			r.acceptHeader(received.from, received.frame)
+		}
+	})
 }
 
 func (r *Replica) receiveStateFrame(from platform.NodeID, frame *peerpb.Frame) {

@@ -80,6 +80,9 @@ type Replica struct {
 	rows          *rowWriter
 	archive       *archiveHost
 
+	// unpostedFrames is confined to the scheduling stage.
+	unpostedFrames []receivedFrame
+
 	isHeartbeatScheduled bool
 	directProposal       *directProposal
 }

@@ -44,11 +44,13 @@ func (s *SchedulingStage) TrySubmit(r *admission.Request, done func([]request.Wr
 // GetRefusals returns the argument for admission.NewRequest. Unlike the other methods, it may be called on any goroutine.
 func (s *SchedulingStage) GetRefusals() *admission.Refusals { return s.refusals.Load() }
 
-// Receive handles a frame of platform.ChannelScheduling whose sender has this replica's shard map.
-func (s *SchedulingStage) Receive(from platform.NodeID, frame *peerpb.Frame) {
+// Receive handles a frame of platform.ChannelScheduling whose sender has this replica's shard map. It returns false
+// unless the replica leads.
+func (s *SchedulingStage) Receive(from platform.NodeID, frame *peerpb.Frame) (isHandled bool) {
 	if s.dispatcher != nil {
 		s.dispatcher.receiveFrame(from, frame)
 	}
+	return s.dispatcher != nil
 }
 
 // ReportAttempts answers a later leader's queries about the claims of this replica's ended terms.

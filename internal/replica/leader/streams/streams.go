@@ -183,12 +183,12 @@ func (m *Manager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 		BackupEpoch: m.State.BackupEpoch, Transmission: s.transmission,
 		QueueDelay: new(uint64(m.Chunks.getQueueDelay(group, s.reportTime).Microseconds())),
 	}
-	return m.Peers.SendToLeader(group, frame)
+	return m.Peers.SendToScheduler(group, frame)
 }
 
 func (m *Manager) requestGapReport(group int) {
 	s := m.streams[group]
-	m.Peers.SendToLeader(group, &peerpb.Frame{Transmission: s.transmission, SentSequence: s.lastSent})
+	m.Peers.SendToScheduler(group, &peerpb.Frame{Transmission: s.transmission, SentSequence: s.lastSent})
 	m.Peers.Flush() // A later part of this frame could replace Transmission.
 }
 
@@ -256,7 +256,7 @@ func (m *Manager) ReceiveFrame(from platform.NodeID, frame *peerpb.Frame, leader
 		}
 	}
 	if frame.SentSequence > s.lastProposed {
-		m.Peers.SendToLeader(from.Group, &peerpb.Frame{IncompleteTransmission: frame.Transmission})
+		m.Peers.SendToScheduler(from.Group, &peerpb.Frame{IncompleteTransmission: frame.Transmission})
 	}
 }
 
