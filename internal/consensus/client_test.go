@@ -156,7 +156,7 @@ func (s *withholdingStage) PostTo(_ platform.StageID, callback func()) {
 func TestProposalOfAnEarlierTermIsNotAppended(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
 	leader, stage := c.waitForLeader(), &withholdingStage{}
-	c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.client.NewProposer(stage).Propose(make([]byte, 24), nil)) })
+	c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.client.NewProposer(stage).Propose(make([]byte, 24), 0, nil)) })
 	for term := c.getStatus(leader).Term; c.waitForLeader() != leader || c.getStatus(leader).Term == term; {
 		c.callOnLoop(c.waitForLeader(), func(p *testProcess) {
 			if !p.client.OfferLeadership(leader) {

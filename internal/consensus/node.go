@@ -181,8 +181,9 @@ func (n *Node) handleReady() {
 	if !n.callRaft(func(r *raft.RawNode) { ready = r.Ready() }) {
 		return
 	}
-	hasNewCommit := ready.HardState.GetCommit() > n.hardState.commit
+	previousCommit := n.hardState.commit
 	n.updateRaftState(&ready)
+	deferredSlots := n.getDeferredSlots(previousCommit)
 	for _, message := range ready.Messages {
 		switch message.GetType() {
 		case raftpb.MsgStorageAppend:
@@ -194,7 +195,7 @@ func (n *Node) handleReady() {
 			// replicate an entry, crash, and win the same term again with a different entry.
 			n.writer.next.responses = append(n.writer.next.responses, message)
 		default:
-			if !hasNewCommit || !n.isDeferredCommitNotice(message) {
+			if !n.isDeferredCommitNotice(message, deferredSlots) {
 				n.coalescer.addMessage(message)
 			}
 		}

@@ -19,8 +19,8 @@ type proposalGate struct {
 	isOpen atomic.Bool
 	// unappliedBytes counts the data that was accepted and not yet passed to Apply.
 	unappliedBytes atomic.Int64
-	// deferredSlots is the last argument of DeferCommitNotices.
-	deferredSlots atomic.Uint32
+	// defersNotices is the last argument of DeferCommitNotices.
+	defersNotices atomic.Bool
 }
 
 // proposalBuffers carry proposals to the log stage, which keeps only their compressed form.
@@ -42,7 +42,7 @@ func (c *Client) NewProposer(stage platform.Stage) *Proposer {
 }
 
 // Propose is Proposer.Propose on the state stage.
-func (c *Client) Propose(data []byte) error { return c.NewProposer(c.stage).Propose(data, nil) }
+func (c *Client) Propose(data []byte) error { return c.NewProposer(c.stage).Propose(data, 0, nil) }
 
 // GetLease returns the lease of the Proposer's term.
 func (p *Proposer) GetLease() *platform.Lease { return p.lease }
@@ -51,7 +51,8 @@ func (p *Proposer) GetLease() *platform.Lease { return p.lease }
 // accepted proposals are applied in order and without gaps: if one is lost, all later ones are lost.
 //
 // onCommit, unless nil, runs on the scheduling stage if the entry commits in this term. It does not wait for Apply.
-func (p *Proposer) Propose(data []byte, onCommit func(index uint64)) error {
+// The followers with the bit 1<<slot in notifiedSlots learn of the commit at once, despite DeferCommitNotices.
+func (p *Proposer) Propose(data []byte, notifiedSlots uint32, onCommit func(index uint64)) error {
 	switch {
 	case len(data) == 0 || len(data) > MaxEntryBytes:
 		return fmt.Errorf("the proposal has %d bytes, expected 1 to %d", len(data), MaxEntryBytes)
@@ -67,7 +68,7 @@ func (p *Proposer) Propose(data []byte, onCommit func(index uint64)) error {
 	p.stage.PostTo(platform.StageLog, func() {
 		if p.queue.gate == p.gate {
 			p.queue.buffers = append(p.queue.buffers, buffer)
-			p.queue.commitCallbacks = append(p.queue.commitCallbacks, onCommit)
+			p.queue.undelivered = append(p.queue.undelivered, acceptedProposal{notifiedSlots, onCommit})
 		}
 	})
 	return nil
@@ -80,8 +81,14 @@ type proposalQueue struct {
 	gate       *proposalGate
 	buffers    []*bytes.Buffer
 	compressor entryCompressor
-	// commitCallbacks has an element, which may be nil, for each proposal that has not committed.
-	commitCallbacks []func(index uint64)
+	// undelivered has an element for each proposal that was not yet passed to the Client.
+	undelivered []acceptedProposal
+}
+
+// acceptedProposal has the arguments of Propose.
+type acceptedProposal struct {
+	notifiedSlots uint32
+	onCommit      func(index uint64)
 }
 
 // replaceProposalGate is called when the term or the leader changes.
@@ -121,8 +128,8 @@ func (n *Node) notifyProposer(committed logPosition) {
 	if q.gate == nil || q.gate.term != committed.term {
 		return
 	}
-	if onCommit := q.commitCallbacks[0]; onCommit != nil {
+	if onCommit := q.undelivered[0].onCommit; onCommit != nil {
 		n.stage.PostTo(platform.StageScheduling, func() { onCommit(committed.index) })
 	}
-	q.commitCallbacks = q.commitCallbacks[1:]
+	q.undelivered = q.undelivered[1:]
 }

@@ -35,8 +35,8 @@ type observedLog struct {
 	observer Observer
 }
 
-func (l observedLog) Propose(data []byte, onCommit func(index uint64)) error {
-	err := l.Log.Propose(data, onCommit)
+func (l observedLog) Propose(data []byte, notifiedSlots uint32, onCommit func(index uint64)) error {
+	err := l.Log.Propose(data, notifiedSlots, onCommit)
 	if _, commands := attestation.SplitEntry(data); err == nil && len(commands) > 0 {
 		l.observer.ObserveProposal(commands)
 	}

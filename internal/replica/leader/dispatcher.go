@@ -260,7 +260,7 @@ func (d *dispatcher) flushOutputs() {
 		d.publishReport()
 	}
 	d.proposer.ProposeEntries()
-	d.log.DeferCommitNotices(d.proposals.GetDeferrableSlots())
+	d.log.DeferCommitNotices(d.proposals.GetOpenEntry() != nil)
 	d.peers.Flush()
 }
 

@@ -28,10 +28,10 @@ import (
 // Log is the scheduling stage's side of consensus, for one term.
 type Log interface {
 	// Propose appends a copy of data. Accepted entries are applied in order and without gaps, or the term ends.
-	// onCommit, unless nil, runs when the entry has committed.
-	Propose(data []byte, onCommit func(index uint64)) error
+	// onCommit, unless nil, runs when the entry has committed. The followers in notifiedSlots then learn of that at once.
+	Propose(data []byte, notifiedSlots uint32, onCommit func(index uint64)) error
 	// DeferCommitNotices is consensus.Proposer.DeferCommitNotices.
-	DeferCommitNotices(slots uint32)
+	DeferCommitNotices(isProposalDue bool)
 	// GetLease returns the lease of the term.
 	GetLease() *platform.Lease
 }

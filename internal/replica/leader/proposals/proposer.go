@@ -24,7 +24,7 @@ const (
 type ProposerConfig struct {
 	Loop          platform.Loop
 	DefersTimers  func() bool
-	Propose       func(data []byte, onCommit func(index uint64)) error
+	Propose       func(data []byte, notifiedSlots uint32, onCommit func(index uint64)) error
 	Outputs       *attestation.OutputGate
 	Clock         *groupclock.Clock
 	State         *stateview.Summary
@@ -112,7 +112,7 @@ func (p *Proposer) appendToLog(entry *enginepb.Entry) error {
 	if entry != nil {
 		p.encoded = wire.Append(p.encoded, entry)
 	}
-	err := p.Propose(p.encoded, func(index uint64) {
+	err := p.Propose(p.encoded, entry.GetFetchAttesters(), func(index uint64) {
 		if entry != nil {
 			p.Proposals.committedCount++
 			p.Proposals.replicationDelay = p.Loop.Now() - proposeTime

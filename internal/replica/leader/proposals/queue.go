@@ -154,18 +154,6 @@ func (q *Queue) isBacklogged() bool {
 	return q.unapplied.Len() >= pipelineDepth && q.committedCount > 0 || q.unapplied.Len() >= MaxUnappliedEntries/2
 }
 
-// GetDeferrableSlots returns the bit mask of the followers that may learn of a commit from the next entry. It is zero
-// unless one is due, and omits those whose attestation a request awaits.
-func (q *Queue) GetDeferrableSlots() (slots uint32) {
-	if q.open == nil {
-		return 0
-	}
-	for position := max(0, q.committedCount); position < q.unapplied.Len(); position++ {
-		slots |= q.unapplied.GetElement(position).entry.FetchAttesters
-	}
-	return ^slots
-}
-
 // tryAcquireEmptyEntry reports whether an entry without commands may be proposed now.
 func (q *Queue) tryAcquireEmptyEntry() bool {
 	return q.open == nil && q.sealed.Len() == 0 && q.pacer.TryAcquire(1, false)
