@@ -34,6 +34,8 @@ func loadFile(path string, validate func(*Topology) error) (*Topology, error) {
 	if err := toml.NewDecoder(bytes.NewReader(document)).Decode(topology); err != nil {
 		return nil, describeDecodeError(path, err)
 	}
+	// Only the next format version has receipts. The URL without their store is the one that the groups know.
+	topology.Archive.URL, _, _ = strings.Cut(topology.Archive.URL, "#witness=")
 	if err := validate(topology); err != nil {
 		if invalidField, ok := errors.AsType[*fieldError](err); ok {
 			if line := findLine(document, invalidField.field); line > 0 {
