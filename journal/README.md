@@ -17,6 +17,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [A server that processes a stream beyond its GOAWAY](streams-beyond-goaway.md)
 - [A reused term hid lost commits](reused-term.md)
 - [Outputs after one round trip](stored-hashes.md)
+- [The bridge refused an archive with a witness](bridge-refused-witness.md)
 - [A damaged object of the archive raised no alarm](damaged-archive-object.md)
 
 ### Rules of format 5, which replace earlier entries on their subjects

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -60,4 +61,23 @@ func TestConvertedClusterContinuesItsArchive(t *testing.T) {
 	requireCommand(t, true, "The restore is exact", "restore", "seal", d.getPlanPath(), "--stop-source")
 	d.startRestoredCluster()
 	d.resumeAndCheck()
+}
+
+func TestConversionAdoptsTheWitnessThatTheBridgeIgnores(t *testing.T) {
+	t.Parallel()
+	config := localcluster.Config{GroupCount: 1, Archive: topology.Archive{URL: "file://" + t.TempDir()}}
+	h, witnessDirectory := startEarlierCluster(t, previousrelease.Version5, config, "payouts"), t.TempDir()
+	h.cluster.GetTopology().Archive.URL += "#witness=file://" + witnessDirectory
+	h.requireNoError(h.cluster.GetTopology().Save(h.cluster.GetTopologyPath()))
+	h.restartAllNodes()
+	absent := platform.NodeID{Slot: 4}
+	h.requireNoError(h.cluster.Kill(absent))
+	h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
+	h.requireNoError(h.cluster.Restart(absent))
+	h.requireNoError(h.cluster.WaitUntilCaughtUp(h.ctx, absent, true))
+	h.waitUntil("the witness has receipts", func() bool {
+		receipts, _ := filepath.Glob(filepath.Join(witnessDirectory, "*", platform.WitnessDirectory, "group-0", "*"))
+		return len(receipts) > 0
+	})
+	h.requireCommand(true, "The archive's cut is at", "cluster", "status", "--wait")
 }

@@ -15,7 +15,7 @@ var (
 	// Bridge4 opens the format versions 2 to 4.
 	Bridge4 = Bridge{4, "reprise-format4", "9ddd894c3c969d955a291a56c0cda4d0b89bceb1", "REPRISE_SUCCESSOR"}
 	// Bridge5 opens format version 5.
-	Bridge5 = Bridge{5, "reprise-format5", "b60ce0af6a86d69042fe356f1751f9b211aa38f2", "REPRISE_FORMAT5_SUCCESSOR"}
+	Bridge5 = Bridge{5, "reprise-format5", "8b166ddcc8fab449934fc4acdd128c69a4706c11", "REPRISE_FORMAT5_SUCCESSOR"}
 	// Bridges has all of them.
 	Bridges = []Bridge{Bridge4, Bridge5}
 )
