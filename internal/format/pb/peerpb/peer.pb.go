@@ -53,8 +53,10 @@ type Frame struct {
 	TaskChecks       []*TaskCheck       `protobuf:"bytes,30,rep,name=task_checks,json=taskChecks,proto3" json:"task_checks,omitempty"`
 	TaskCheckResults []*TaskCheckResult `protobuf:"bytes,31,rep,name=task_check_results,json=taskCheckResults,proto3" json:"task_check_results,omitempty"`
 	// From the leader to an earlier one, and the answers.
-	AttemptQueries []*AttemptReference `protobuf:"bytes,70,rep,name=attempt_queries,json=attemptQueries,proto3" json:"attempt_queries,omitempty"`
-	AttemptReports []*AttemptReport    `protobuf:"bytes,71,rep,name=attempt_reports,json=attemptReports,proto3" json:"attempt_reports,omitempty"`
+	AttemptQueries       []*AttemptReference `protobuf:"bytes,70,rep,name=attempt_queries,json=attemptQueries,proto3" json:"attempt_queries,omitempty"`
+	AttemptReports       []*AttemptReport    `protobuf:"bytes,71,rep,name=attempt_reports,json=attemptReports,proto3" json:"attempt_reports,omitempty"`
+	QueriesAttemptCounts bool                `protobuf:"varint,78,opt,name=queries_attempt_counts,json=queriesAttemptCounts,proto3" json:"queries_attempt_counts,omitempty"`
+	AttemptCounts        *AttemptCounts      `protobuf:"bytes,79,opt,name=attempt_counts,json=attemptCounts,proto3" json:"attempt_counts,omitempty"`
 	// Between the leaders of two groups.
 	Chunks []*enginepb.Chunk `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	// The last chunk from the receiver's group that the sender has applied.
@@ -217,6 +219,20 @@ func (x *Frame) GetAttemptQueries() []*AttemptReference {
 func (x *Frame) GetAttemptReports() []*AttemptReport {
 	if x != nil {
 		return x.AttemptReports
+	}
+	return nil
+}
+
+func (x *Frame) GetQueriesAttemptCounts() bool {
+	if x != nil {
+		return x.QueriesAttemptCounts
+	}
+	return false
+}
+
+func (x *Frame) GetAttemptCounts() *AttemptCounts {
+	if x != nil {
+		return x.AttemptCounts
 	}
 	return nil
 }
@@ -1501,6 +1517,51 @@ func (x *AttemptReference) GetClaimCount() uint32 {
 	return 0
 }
 
+// AttemptCounts has the attempts of a node's ended terms that are still in flight. It omits endpoints without any.
+type AttemptCounts struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Endpoints     []*AttemptCounts_Endpoint `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptCounts) Reset() {
+	*x = AttemptCounts{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptCounts) ProtoMessage() {}
+
+func (x *AttemptCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptCounts.ProtoReflect.Descriptor instead.
+func (*AttemptCounts) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AttemptCounts) GetEndpoints() []*AttemptCounts_Endpoint {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
 // AttemptReport tells a later leader what became of a claimed attempt.
 type AttemptReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1522,7 +1583,7 @@ type AttemptReport struct {
 
 func (x *AttemptReport) Reset() {
 	*x = AttemptReport{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1595,7 @@ func (x *AttemptReport) String() string {
 func (*AttemptReport) ProtoMessage() {}
 
 func (x *AttemptReport) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1608,7 @@ func (x *AttemptReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptReport.ProtoReflect.Descriptor instead.
 func (*AttemptReport) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AttemptReport) GetAttempt() *AttemptReference {
@@ -1620,11 +1681,63 @@ func (x *AttemptReport) GetHeaders() []string {
 	return nil
 }
 
+type AttemptCounts_Endpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	AttemptCount  uint32                 `protobuf:"varint,2,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptCounts_Endpoint) Reset() {
+	*x = AttemptCounts_Endpoint{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptCounts_Endpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptCounts_Endpoint) ProtoMessage() {}
+
+func (x *AttemptCounts_Endpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptCounts_Endpoint.ProtoReflect.Descriptor instead.
+func (*AttemptCounts_Endpoint) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *AttemptCounts_Endpoint) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AttemptCounts_Endpoint) GetAttemptCount() uint32 {
+	if x != nil {
+		return x.AttemptCount
+	}
+	return 0
+}
+
 var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xc9\r\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xc6\x0e\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1642,7 +1755,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"taskChecks\x12N\n" +
 	"\x12task_check_results\x18\x1f \x03(\v2 .reprise.peer.v1.TaskCheckResultR\x10taskCheckResults\x12J\n" +
 	"\x0fattempt_queries\x18F \x03(\v2!.reprise.peer.v1.AttemptReferenceR\x0eattemptQueries\x12G\n" +
-	"\x0fattempt_reports\x18G \x03(\v2\x1e.reprise.peer.v1.AttemptReportR\x0eattemptReports\x120\n" +
+	"\x0fattempt_reports\x18G \x03(\v2\x1e.reprise.peer.v1.AttemptReportR\x0eattemptReports\x124\n" +
+	"\x16queries_attempt_counts\x18N \x01(\bR\x14queriesAttemptCounts\x12E\n" +
+	"\x0eattempt_counts\x18O \x01(\v2\x1e.reprise.peer.v1.AttemptCountsR\rattemptCounts\x120\n" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x123\n" +
 	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12!\n" +
 	"\fbackup_epoch\x18\n" +
@@ -1779,7 +1894,12 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x1a\n" +
 	"\bclaimant\x18\x03 \x01(\x06R\bclaimant\x12\x1f\n" +
 	"\vclaim_count\x18\x04 \x01(\rR\n" +
-	"claimCount\"\xcd\x02\n" +
+	"claimCount\"\x9b\x01\n" +
+	"\rAttemptCounts\x12E\n" +
+	"\tendpoints\x18\x01 \x03(\v2'.reprise.peer.v1.AttemptCounts.EndpointR\tendpoints\x1aC\n" +
+	"\bEndpoint\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rattempt_count\x18\x02 \x01(\rR\fattemptCount\"\xcd\x02\n" +
 	"\rAttemptReport\x12;\n" +
 	"\aattempt\x18\x01 \x01(\v2!.reprise.peer.v1.AttemptReferenceR\aattempt\x12 \n" +
 	"\fis_in_flight\x18\x02 \x01(\bR\n" +
@@ -1809,7 +1929,7 @@ func file_reprise_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_reprise_peer_v1_peer_proto_rawDescData
 }
 
-var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Frame)(nil),                  // 0: reprise.peer.v1.Frame
 	(*Packet)(nil),                 // 1: reprise.peer.v1.Packet
@@ -1824,12 +1944,14 @@ var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*ReadRequest)(nil),            // 10: reprise.peer.v1.ReadRequest
 	(*ReadReply)(nil),              // 11: reprise.peer.v1.ReadReply
 	(*AttemptReference)(nil),       // 12: reprise.peer.v1.AttemptReference
-	(*AttemptReport)(nil),          // 13: reprise.peer.v1.AttemptReport
-	(*enginepb.Chunk)(nil),         // 14: reprise.engine.v1.Chunk
-	(*archivepb.Point)(nil),        // 15: reprise.archive.v1.Point
-	(*DeadlockQuery)(nil),          // 16: reprise.peer.v1.DeadlockQuery
-	(*DeadlockReply)(nil),          // 17: reprise.peer.v1.DeadlockReply
-	(*enginepb.Configuration)(nil), // 18: reprise.engine.v1.Configuration
+	(*AttemptCounts)(nil),          // 13: reprise.peer.v1.AttemptCounts
+	(*AttemptReport)(nil),          // 14: reprise.peer.v1.AttemptReport
+	(*AttemptCounts_Endpoint)(nil), // 15: reprise.peer.v1.AttemptCounts.Endpoint
+	(*enginepb.Chunk)(nil),         // 16: reprise.engine.v1.Chunk
+	(*archivepb.Point)(nil),        // 17: reprise.archive.v1.Point
+	(*DeadlockQuery)(nil),          // 18: reprise.peer.v1.DeadlockQuery
+	(*DeadlockReply)(nil),          // 19: reprise.peer.v1.DeadlockReply
+	(*enginepb.Configuration)(nil), // 20: reprise.engine.v1.Configuration
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
@@ -1841,24 +1963,26 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	7,  // 6: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
 	8,  // 7: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
 	12, // 8: reprise.peer.v1.Frame.attempt_queries:type_name -> reprise.peer.v1.AttemptReference
-	13, // 9: reprise.peer.v1.Frame.attempt_reports:type_name -> reprise.peer.v1.AttemptReport
-	14, // 10: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	15, // 11: reprise.peer.v1.Frame.archive_points:type_name -> reprise.archive.v1.Point
-	10, // 12: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	11, // 13: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	16, // 14: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
-	17, // 15: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
-	1,  // 16: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	3,  // 17: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	18, // 18: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	3,  // 19: reprise.peer.v1.Status.stored_hashes:type_name -> reprise.peer.v1.StateHash
-	9,  // 20: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	12, // 21: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 9: reprise.peer.v1.Frame.attempt_reports:type_name -> reprise.peer.v1.AttemptReport
+	13, // 10: reprise.peer.v1.Frame.attempt_counts:type_name -> reprise.peer.v1.AttemptCounts
+	16, // 11: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
+	17, // 12: reprise.peer.v1.Frame.archive_points:type_name -> reprise.archive.v1.Point
+	10, // 13: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	11, // 14: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	18, // 15: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
+	19, // 16: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
+	1,  // 17: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
+	3,  // 18: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	20, // 19: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	3,  // 20: reprise.peer.v1.Status.stored_hashes:type_name -> reprise.peer.v1.StateHash
+	9,  // 21: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	15, // 22: reprise.peer.v1.AttemptCounts.endpoints:type_name -> reprise.peer.v1.AttemptCounts.Endpoint
+	12, // 23: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -1875,7 +1999,7 @@ func file_reprise_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_peer_v1_peer_proto_rawDesc), len(file_reprise_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
