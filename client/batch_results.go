@@ -81,13 +81,16 @@ func (b *batcher) requeueLocked(write *pendingWrite, source *batch, err *request
 	if b.requeueRedirectedLocked(write, err, now) {
 		return
 	}
-	queue, window, round := source.queue, &b.classWindow, source.classRound
+	queue, window, round, priorInFlightCount := source.queue, &b.classWindow, source.classRound, 0
 	if err.Code == request.Overloaded && err.Scope != request.ScopeClass {
 		queue = b.ensureQueueLocked(getRefusalKey(write, err))
 		// A write from another queue counts as one of the scope's first round, so it does not prolong later pauses.
 		window, round = &queue.window, 0
 		if queue == source.queue {
 			round = source.queueRound
+		} else if err.Scope == request.ScopeProgram {
+			// All later messages of this name join the new queue, whose window has yet to count any.
+			priorInFlightCount = source.queue.window.inFlightCount
 		}
 		if err.Scope == request.ScopeWrite {
 			// This refusal says nothing about the other writes of the queue, so they take turns.
@@ -95,7 +98,7 @@ func (b *batcher) requeueLocked(write *pendingWrite, source *batch, err *request
 			write.sequence = b.lastSequence
 		}
 	}
-	window.recordFailure(err, round, now)
+	window.recordFailure(err, round, priorInFlightCount, now)
 	write.state, write.retryTime = writeQueued, now.Add(err.RetryAfter)
 	heap.Push(&queue.writes, write)
 }

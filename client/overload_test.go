@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -197,6 +198,43 @@ func TestUnavailableGroupGetsOnlyProbes(t *testing.T) {
 		}
 		if delay := time.Since(returnTime); delay > 200*time.Millisecond {
 			t.Errorf("the backlog ended %v after the outage, expected at most 200ms", delay)
+		}
+	})
+}
+
+func TestFirstRefusalOfAMessageOnlyHalvesTheWindow(t *testing.T) {
+	const messagesPerMillisecond, answerDelay, refusalTime, duration = 5, 100 * time.Millisecond, 300 * time.Millisecond, 1500 * time.Millisecond
+	runInVirtualTime(t, 1, func(t *testing.T, cluster *servertest.Cluster, connection *client.Client) {
+		var hasRefused atomic.Bool
+		startTime := time.Now()
+		cluster.Groups[0].SetSubmitHook(func(_ context.Context, batch *reprisev1.SubmitRequest, _ applyFunc) (*reprisev1.SubmitResponse, error) {
+			writes := rpc.FromSubmitRequest(batch)
+			results := make([]request.WriteResult, len(writes))
+			if time.Since(startTime) >= refusalTime && hasRefused.CompareAndSwap(false, true) {
+				for index := range results {
+					results[index].Error = request.NewOverloadError(request.ScopeProgram, time.Millisecond, "congested")
+				}
+			} else {
+				time.Sleep(answerDelay)
+			}
+			return rpc.ToSubmitResponse(writes, results), nil
+		})
+		latencies := make([]time.Duration, messagesPerMillisecond*duration/time.Millisecond)
+		var unfinished sync.WaitGroup
+		unfinished.Add(len(latencies))
+		for index := range latencies {
+			sendTime := startTime.Add(time.Duration(index/messagesPerMillisecond) * time.Millisecond)
+			time.Sleep(time.Until(sendTime))
+			message := client.Message{ID: strconv.Itoa(index), Name: "proofs"}
+			testkit.RequireNoError(t, connection.SendAsync(t.Context(), message, func(client.WriteResult, error) {
+				latencies[index] = time.Since(sendTime)
+				unfinished.Done()
+			}))
+		}
+		unfinished.Wait()
+		t.Logf("the longest latency is %v", slices.Max(latencies))
+		if latency := slices.Max(latencies); latency > 3*answerDelay {
+			t.Errorf("a message has taken %v after one refused batch, expected at most %v", latency, 3*answerDelay)
 		}
 	})
 }

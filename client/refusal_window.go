@@ -84,15 +84,16 @@ func (w *refusalWindow) recordAcceptance(writeCount int, hasBacklog bool) {
 }
 
 // recordFailure pauses the scope, and halves its window if err is a refusal. The failed batch left in round, and must
-// still count as in flight. Batches that were in flight together count once.
-func (w *refusalWindow) recordFailure(err *request.Error, round int, now time.Time) {
+// still count as in flight. Batches that were in flight together count once. priorInFlightCount writes of the scope
+// have left under another window.
+func (w *refusalWindow) recordFailure(err *request.Error, round, priorInFlightCount int, now time.Time) {
 	if round != w.round {
 		return
 	}
 	w.round++
 	w.resumeTime, w.refusal = now.Add(w.backoff.RecordFailure(rpc.ToAPIError(err))), nil
 	if err.Code == request.Overloaded {
-		w.size, w.refusal = max(float64(w.inFlightCount+min(w.getFreeCount(), 0))/2, minWindowSize), err
+		w.size, w.refusal = max(float64(priorInFlightCount+w.inFlightCount+min(w.getFreeCount(), 0))/2, minWindowSize), err
 		if err.Scope == request.ScopeWrite {
 			w.size = max(w.size, minRotationSize)
 		}
