@@ -71,6 +71,8 @@ type dispatcher struct {
 
 	// recentFetchCount counts the fetches of the backlog that have started since the last tick.
 	recentFetchCount int
+	// roundTrips is indexed by slot.
+	roundTrips [platform.GroupSize]scheduler.MinimumDelay
 	// reported belongs to the latest Report.
 	reported reportKey
 

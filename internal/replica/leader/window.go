@@ -36,16 +36,17 @@ func (d *dispatcher) beginWaitingWork() {
 }
 
 func (d *dispatcher) adaptWindow(entry *enginepb.Entry, chunkSlotCount int, commitDelay time.Duration) {
-	var roundTrip time.Duration
+	now, roundTrip := d.stage.Now(), time.Duration(0)
 	for i := range d.status.Members {
-		if member := &d.status.Members[i]; member.SkipReason == attestation.NotSkipped {
-			roundTrip = max(roundTrip, member.RoundTrip)
+		if member := &d.status.Members[i]; member.SkipReason == attestation.NotSkipped && !member.IsRoundTripUnknown {
+			// A sample includes the waits for Apply at both ends, which grow with the window.
+			roundTrip = max(roundTrip, d.roundTrips[i].AddSample(now, member.RoundTrip))
 		}
 	}
 	itemCount := len(entry.Starts) + len(entry.Messages) + len(entry.Cancellations) + len(entry.Steps) +
 		len(entry.FetchReplies) + len(entry.Decisions) + chunkSlotCount + d.steps.TakeEndedSlotCount()
 	// A delay that includes the wait for Apply would grow with the window, and so enlarge it further.
-	d.scheduler.RecordEntry(d.stage.Now(), itemCount, cmp.Or(d.proposals.GetReplicationDelay(), commitDelay), roundTrip)
+	d.scheduler.RecordEntry(now, itemCount, cmp.Or(d.proposals.GetReplicationDelay(), commitDelay), roundTrip)
 }
 
 // startWork passes all of work except the fetches to the components. The steps that a backlog of chunks enables are a
