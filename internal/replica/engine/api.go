@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/participant"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 // This file and query.go export what a replica needs of the roles, so that it imports only this package.
@@ -45,6 +46,9 @@ type (
 	ScanCursor           = home.ScanCursor
 	ScannedTransaction   = home.ScannedTransaction
 )
+
+// BacklogTurnAllowance pays for a whole turn of a wake-up, which any positive Entry.BacklogAllowance permits.
+const BacklogTurnAllowance = 1 + tasks.Quantum
 
 // The constants of the roles.
 const (

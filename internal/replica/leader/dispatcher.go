@@ -194,7 +194,7 @@ func (d *dispatcher) createEntryComponents(c DispatcherConfig, initial *initialS
 		GetTime: d.clock.GetTime, PredictBacklogAllowance: d.steps.PredictBacklogAllowance,
 		MeasureLoad: load.MeasureLoad, CheckCongestion: d.congestion.CheckStart,
 	})
-	d.resumer = &resumer{link: d.link, startSlice: d.startSlice, slots: d.scheduler.NewAllowance(scheduler.ClassBacklog)}
+	d.resumer = &resumer{link: d.link, startSlice: d.startSlice, slots: d.scheduler.NewAllowance(scheduler.ClassBacklog, 1)}
 	d.allowances = proposals.NewAllowances(d.scheduler)
 	d.proposer = proposals.NewProposer(proposals.ProposerConfig{
 		Loop: d.stage, Propose: c.Log.Propose, Outputs: d.outputs, Clock: d.clock, State: d.state, Proposals: d.proposals,

@@ -32,6 +32,7 @@ func (d *dispatcher) beginWaitingWork() {
 	d.allowances.UpdateDemand(d.state, d.fetches.DefersTimers())
 	d.resumer.slots.SetDemand(d.resumer.scan != nil && d.fetches.GetGate().GetHeldCount() < d.scheduler.GetWindow())
 	d.fetchBacklog.SetLength(d.fetches.CountBacklog())
+	d.scheduler.SetDownstreamCounts(d.fetches.CountQueuedRequests(), d.congestion.GetQueuedMessageCount())
 	d.scheduler.Dispatch(d.stage.Now(), d.countActiveItems())
 }
 

@@ -1,12 +1,42 @@
 package fetches
 
 import (
+	"time"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 )
 
 // maxBlockingCount bounds the work of one call of blockJobs, and its updates that are not applied yet.
 const maxBlockingCount = 2048
+
+// maxSlotWait is the wait of a new request from which its endpoint counts as saturated.
+const maxSlotWait = time.Second
+
+func (f *Scheduler) queueFreshJob(job *Job) {
+	job.queueTime = f.Loop.Now()
+	job.queue.fresh.Push(job)
+}
+
+// deferFreshJobs takes the new requests that have found no slot. Behind a short queue they stay ordinary work, and slow
+// down the background work that adds to it. Behind a lasting one they become background work themselves.
+func (q *endpointQueue) deferFreshJobs(now time.Duration) {
+	if q.fresh.Len() == 0 {
+		return
+	}
+	q.isSaturated = q.isSaturated && q.backlog.Len() > 0 || now-q.fresh.Peek().queueTime >= maxSlotWait
+	for (q.isSaturated || q.gate.isBreakerOpen()) && q.fresh.Len() > 0 {
+		q.backlog.Push(q.fresh.Pop())
+	}
+}
+
+// CountQueuedRequests returns the number of new requests that wait for a slot of an endpoint that is not saturated.
+func (f *Scheduler) CountQueuedRequests() (requestCount int) {
+	for _, queue := range f.endpoints {
+		requestCount += queue.fresh.Len()
+	}
+	return requestCount
+}
 
 // jobBacklog holds the jobs that wait for an endpoint's gate, without timers or claims.
 type jobBacklog struct {

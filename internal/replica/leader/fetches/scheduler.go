@@ -98,12 +98,14 @@ type endpointQueue struct {
 	writes writeLimiter
 	// blockingCount counts the jobs that have left the backlog until the update of blockJobs is applied.
 	blockingCount int
-	// fresh holds the requests since the last flush. backlog holds retries, and requests that found no free slot.
+	// fresh holds the new requests. backlog holds retries, and the requests that deferFreshJobs has moved.
 	// The two take turns, and the backlog waits for StartBacklog, so that it does not delay new requests
 	// when an endpoint recovers.
 	fresh         fifo.Queue[*Job]
 	backlog       jobBacklog
 	backlogIsNext bool
+	// isSaturated is set from when a job has been in fresh for maxSlotWait, until the backlog is empty.
+	isSaturated bool
 	// The jobs of unclaimable wait for a failed archive, and those of unresumed for the resumption after an exact restore,
 	// before which clients may still repeat a cancellation. Those of unreleased have a claim that is not archived yet.
 	unclaimable, unresumed, unreleased fifo.Queue[*Job]
@@ -132,6 +134,8 @@ type Job struct {
 	stateview.Fetch
 	index uint64
 	queue *endpointQueue
+	// queueTime is when the job entered endpointQueue.fresh.
+	queueTime time.Duration
 	// requestHash is Fetch.HashRequest from when the job was created, which a peer has confirmed.
 	requestHash uint64
 	// isOperationEnded is set once the operation was answered or its transaction has ended.
@@ -159,7 +163,7 @@ type Job struct {
 // New creates its FetchGate from gate, whose StartJob and EndJob it sets.
 func New(config Config, gate attestation.FetchGateConfig[*Job]) *Scheduler {
 	f := &Scheduler{Config: config}
-	gate.StartJob, gate.EndJob = func(job *Job) { job.queue.fresh.Push(job) }, f.endJob
+	gate.StartJob, gate.EndJob = f.queueFreshJob, f.endJob
 	f.gate = attestation.NewFetchGate(gate)
 	f.updateConfiguration()
 	return f
@@ -427,9 +431,7 @@ func (f *Scheduler) startJobs(queue *endpointQueue) {
 			queue.gate.recordStart(&limits, now, startedCount)
 		}
 	}
-	for queue.fresh.Len() > 0 {
-		queue.backlog.Push(queue.fresh.Pop())
-	}
+	queue.deferFreshJobs(now.monotonic)
 }
 
 // startFetch takes the next action for job. The order of the cases matters: each relies on the earlier ones.

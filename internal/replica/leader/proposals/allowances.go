@@ -2,6 +2,7 @@ package proposals
 
 import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -25,7 +26,9 @@ type takenSlots struct{ timerCount, wakeUpCount int }
 
 // NewAllowances returns Allowances without grants.
 func NewAllowances(s *scheduler.Scheduler) *Allowances {
-	return &Allowances{timers: s.NewAllowance(scheduler.ClassControl), wakeUps: s.NewAllowance(scheduler.ClassBacklog)}
+	return &Allowances{
+		timers: s.NewAllowance(scheduler.ClassControl, 1), wakeUps: s.NewAllowance(scheduler.ClassBacklog, engine.BacklogTurnAllowance),
+	}
 }
 
 // UpdateDemand precedes each Dispatch. It asks for slots for the work that the last entry has left.

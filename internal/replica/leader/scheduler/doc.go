@@ -7,8 +7,8 @@
 //
 // Invariants:
 //
-//  1. After Dispatch, the window is full, or every flow is empty or has declined a slot. For background work, a third
-//     of the window counts as full.
+//  1. After Dispatch, the window is full, or every flow is empty or has declined a slot. Background work also stops
+//     at its load limit; see background.go.
 //  2. Classes that keep waiting begin items in proportion to their weights, within one turn. So do the flows of a class,
 //     with equal weights. A flow that needs less than its share therefore has no lasting queue.
 //  3. Some waiting item is offered a slot within stallTimeout, even if no active item ever ends.
@@ -18,9 +18,10 @@
 // A write or a transaction is active while it waits for its own group's workers, log or attestations. The leader limits
 // these to a window: 4,096, or more if its rate and round trip need that. Replies and decisions never wait for it,
 // nor do steps while they fill less than half, or chunks an eighth. Free slots go by deficit round robin to the classes, and within each to the
-// programs. Beyond a third of the window, the backlog and due timers get two windows per second.
+// programs. The backlog and due timers begin only while the latency of an item, including the queues of endpoints and
+// streams, is below 1.5 times its usual value or three log rounds plus 10 ms. That limit rises for a backlog that lasts.
 //
-//   - chunk: Messages of other groups; weight 16 for each group.
+//   - chunk: Messages of other groups; weight 16 for each group. A backlog of them leaves 40% of the window to clients.
 //   - step: Further steps, and checks of child starts; weight 8.
 //   - message: Messages and publications of clients; weight 2.
 //   - control: Cancellations and due timers; weight 2.

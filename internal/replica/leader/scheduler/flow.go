@@ -12,9 +12,13 @@ type Flow struct {
 	begin     func(limit int) (begunCount int)
 	length    int
 	isListed  bool
-	// isBackground is set for ClassBacklog and for each Allowance.
+	// isBackground is set for ClassBacklog, for each Allowance, and by SetBackground.
 	isBackground bool
-	// usedCount is the number of items that the flow has begun in its present turn.
+	// isBlocked is set if begin has declined the last slots that a background flow was offered.
+	isBlocked bool
+	// slotsPerItem exceeds 1 only for an Allowance.
+	slotsPerItem int
+	// usedCount is the number of slots that the flow has taken in its present turn.
 	usedCount int
 	// declinedRound is the last round in which begin has left a slot unused.
 	declinedRound uint64
@@ -26,8 +30,11 @@ type Flow struct {
 // NewFlow returns an empty Flow. Dispatch calls begin, which begins up to limit of the oldest items. It may decline
 // some, for example while their program has too many tasks.
 func (s *Scheduler) NewFlow(class Class, begin func(limit int) (begunCount int)) *Flow {
-	return &Flow{scheduler: s, class: class, begin: begin, isBackground: class == ClassBacklog}
+	return &Flow{scheduler: s, class: class, begin: begin, isBackground: class == ClassBacklog, slotsPerItem: 1}
 }
+
+// SetBackground tells whether the flow's items are background work. Its class must have an aging period.
+func (f *Flow) SetBackground(isBackground bool) { f.isBackground = isBackground }
 
 // SetLength reports the number of waiting items. Dispatch subtracts those that it begins.
 func (f *Flow) SetLength(length int) {
@@ -42,25 +49,33 @@ func (f *Flow) SetLength(length int) {
 // AddItem is SetLength for one more item. Unlike that, it may be called by the flow's own begin.
 func (f *Flow) AddItem() { f.SetLength(f.length + 1) }
 
+// countItems rounds up, so that an item begins with its first slot.
+func (f *Flow) countItems(slotCount int) int {
+	return (slotCount + f.slotsPerItem - 1) / f.slotsPerItem
+}
+
 func (f *Flow) beginItems(limit int) int {
-	limit = min(limit, f.length)
+	limit = min(f.countItems(limit), f.length)
 	if limit == 0 {
 		return 0
 	}
 	var count int
-	if s := f.scheduler; !f.isBackground {
+	if f.isBackground {
+		count = f.scheduler.beginBackgroundItems(f, limit)
+	} else {
 		count = f.begin(limit)
-	} else if s.backgroundLimit > 0 {
-		count = f.begin(min(limit, s.backgroundLimit))
-		s.backgroundLimit, s.backgroundCredit = s.backgroundLimit-count, max(0, s.backgroundCredit-float64(count))
 	}
+	slotCount := count * f.slotsPerItem
+	f.scheduler.spareCount -= slotCount
+	f.scheduler.headroomCount -= slotCount
+	f.scheduler.loadLimiter.load += slotCount
 	if count < limit {
 		f.declinedRound = f.scheduler.round
 	}
 	if elapsed := f.scheduler.now - f.rateTime; elapsed > 2*ratePeriod {
 		f.rateTime, f.begunCount = f.rateTime+elapsed/2, f.begunCount/2
 	}
-	f.length, f.usedCount, f.begunCount = f.length-count, f.usedCount+count, f.begunCount+float64(count)
+	f.length, f.usedCount, f.begunCount = f.length-count, f.usedCount+slotCount, f.begunCount+float64(count)
 	return count
 }
 
@@ -84,21 +99,21 @@ type Allowance struct {
 	grantedCount, activeCount int
 }
 
-// NewAllowance returns an Allowance without demand.
-func (s *Scheduler) NewAllowance(class Class) *Allowance {
+// NewAllowance returns an Allowance without demand. It grants multiples of slotsPerItem, the least work that a grant causes.
+func (s *Scheduler) NewAllowance(class Class, slotsPerItem int) *Allowance {
 	a := &Allowance{}
 	a.flow = s.NewFlow(class, func(limit int) int {
-		a.grantedCount, a.activeCount = a.grantedCount+limit, a.activeCount+limit
+		a.grantedCount, a.activeCount = a.grantedCount+limit*slotsPerItem, a.activeCount+limit*slotsPerItem
 		return limit
 	})
-	a.flow.isBackground = true
+	a.flow.isBackground, a.flow.slotsPerItem = true, slotsPerItem
 	return a
 }
 
 // SetDemand tells whether the state has such work.
 func (a *Allowance) SetDemand(hasWork bool) {
 	if hasWork {
-		a.flow.SetLength(maxAllowance - a.grantedCount)
+		a.flow.SetLength(a.flow.countItems(maxAllowance - a.grantedCount))
 	} else {
 		a.flow.SetLength(0)
 		a.ReleaseSlots(a.TakeSlots())

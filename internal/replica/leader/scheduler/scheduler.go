@@ -19,18 +19,19 @@ const (
 	ClassCount
 )
 
-// classes has the weight of each Class, and the expected wait beyond which a client's write is refused.
+// classes has the weight of each Class, the expected wait beyond which a client's write is refused, and the aging period
+// of its background work.
 var classes = [ClassCount]struct {
-	name    string
-	weight  int
-	maxWait time.Duration
+	name                 string
+	weight               int
+	maxWait, agingPeriod time.Duration
 }{
-	ClassStep:    {"step", 8, 0},
-	ClassControl: {"control", 2, time.Second},
-	ClassMessage: {"message", 2, 250 * time.Millisecond},
-	ClassBacklog: {"backlog", 1, 0},
-	ClassStart:   {"start", 2, 100 * time.Millisecond},
-	ClassChunk:   {"chunk", 16, 0},
+	ClassStep:    {"step", 8, 0, 0},
+	ClassControl: {"control", 2, time.Second, 2500 * time.Millisecond},
+	ClassMessage: {"message", 2, 250 * time.Millisecond, 0},
+	ClassBacklog: {"backlog", 1, 0, 15 * time.Second},
+	ClassStart:   {"start", 2, 100 * time.Millisecond, 0},
+	ClassChunk:   {"chunk", 16, 0, 2500 * time.Millisecond},
 }
 
 // String returns the label of the class in metrics.
@@ -42,13 +43,6 @@ const (
 	// The window may be full of items that cannot end. After stallTimeout, 1/stallDivisor of it is granted again.
 	stallTimeout = 100 * time.Millisecond
 	stallDivisor = 16
-	// Background work has no end of demand, and would keep every queue of the group full. It fills only 1/backgroundDivisor
-	// of the window. Beyond that it gets one window per backgroundPeriod, in bursts of up to maxBackgroundCredit. Sustained
-	// demand must not fall behind forever, so it gets a further window for each agingPeriod in which that rate has limited it.
-	backgroundDivisor   = 3
-	backgroundPeriod    = 500 * time.Millisecond
-	agingPeriod         = 3 * time.Second
-	maxBackgroundCredit = maxAllowance
 )
 
 // Scheduler divides the window among flows.
@@ -61,11 +55,13 @@ type Scheduler struct {
 	now, openTime time.Duration
 	// activeCount is the argument of the last Dispatch.
 	activeCount int
-	// backgroundLimit is how many more background items this Dispatch may begin.
-	backgroundLimit  int
-	backgroundCredit float64
-	// backgroundAge rises while backgroundCredit is used up, and falls otherwise.
-	backgroundAge time.Duration
+	// These are from the last SetDownstreamCounts. downstreamCount includes queuedRequestCount.
+	queuedRequestCount, downstreamCount int
+	loadLimiter                         loadLimiter
+	// spareCount is how many more items may begin before background work yields, and headroomCount before maxActivePercent.
+	spareCount, headroomCount int
+	// clientsEndTime is clientMemory after the last start or message, and overloadEndTime after the last long wait of those.
+	clientsEndTime, overloadEndTime time.Duration
 	// round counts the calls of Dispatch.
 	round uint64
 }
@@ -75,18 +71,22 @@ type classState struct {
 	flows []*Flow
 	// usedCount is the number of items that the class has begun in its present turn.
 	usedCount int
+	credit    backgroundCredit
+	// isBackgroundWaiting tells whether the last Dispatch has left background work waiting for capacity.
+	isBackgroundWaiting bool
 }
 
 // New returns a Scheduler whose window never exceeds maxWindow.
 func New(now time.Duration, maxWindow int) *Scheduler {
-	return &Scheduler{window: newWindow(now, maxWindow), now: now, openTime: now}
+	w := newWindow(now, maxWindow)
+	return &Scheduler{window: w, loadLimiter: loadLimiter{limit: max(minLoadLimit, w.size/backgroundDivisor)}, now: now, openTime: now}
 }
 
 // Dispatch begins waiting items until the window is full. activeCount is the number of active items.
 func (s *Scheduler) Dispatch(now time.Duration, activeCount int) {
-	s.addBackgroundCredit(now - s.now)
-	s.backgroundLimit = max(s.window.size/backgroundDivisor-activeCount, int(s.backgroundCredit))
+	elapsed := now - s.now
 	s.now, s.activeCount = now, activeCount
+	s.beginBackgroundRound(elapsed)
 	s.round++
 	freeCount := s.window.size - activeCount
 	if now-s.openTime >= stallTimeout {
@@ -111,19 +111,10 @@ func (s *Scheduler) Dispatch(now time.Duration, activeCount int) {
 			class.usedCount, s.turn = 0, (s.turn+1)%ClassCount
 		}
 	}
+	s.endBackgroundRound()
 }
 
-func (s *Scheduler) addBackgroundCredit(elapsed time.Duration) {
-	if s.backgroundCredit < 1 {
-		s.backgroundAge += elapsed
-	} else {
-		s.backgroundAge = max(0, s.backgroundAge-elapsed)
-	}
-	windowCount := max(1, float64(s.backgroundAge)/float64(agingPeriod)) * float64(elapsed) / float64(backgroundPeriod)
-	s.backgroundCredit = min(maxBackgroundCredit, s.backgroundCredit+windowCount*float64(s.window.size))
-}
-
-// GetLoad returns the active items at the last Dispatch, relative to the number from which background work yields.
+// GetLoad returns the active items at the last Dispatch, relative to 1/backgroundDivisor of the window.
 func (s *Scheduler) GetLoad() float64 {
 	return float64(s.activeCount*backgroundDivisor) / float64(s.window.size)
 }
@@ -146,7 +137,7 @@ func (s *Scheduler) serveClass(class *classState, limit int) (begunCount int) {
 			begunCount += flow.beginItems(min(limit-begunCount, quantum-flow.usedCount))
 			declinedCount = 0
 		}
-		if flow.length == 0 || flow.usedCount == quantum || flow.declinedRound == s.round {
+		if flow.length == 0 || flow.usedCount >= quantum || flow.declinedRound == s.round {
 			class.flows, flow.usedCount, flow.isListed = slices.Delete(class.flows, 0, 1), 0, flow.length > 0
 			if flow.isListed {
 				class.flows = append(class.flows, flow)

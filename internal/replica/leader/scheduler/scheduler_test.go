@@ -139,7 +139,7 @@ func TestWindowSustainsTheRateOfADistantGroup(t *testing.T) {
 
 func TestAllowanceOccupiesSlotsUntilItsEntryIsApplied(t *testing.T) {
 	s := New(0, minWindow)
-	a := s.NewAllowance(ClassBacklog)
+	a := s.NewAllowance(ClassBacklog, 1)
 	a.SetDemand(true)
 	s.Dispatch(0, 0)
 	taken := a.TakeSlots()
@@ -164,18 +164,18 @@ func TestBacklogLeavesMostOfTheWindowButDoesNotStarve(t *testing.T) {
 		t.Errorf("%d items have begun in an idle group, expected %d", f.begunCount, minWindow/backgroundDivisor)
 	}
 	f.begunCount = 0
-	for now := time.Millisecond; now <= backgroundPeriod; now += time.Millisecond {
+	for now := time.Millisecond; now <= creditPeriod; now += time.Millisecond {
 		s.Dispatch(now, minWindow/2)
 	}
-	if f.begunCount < minWindow-1 || f.begunCount > minWindow {
-		t.Errorf("%d items have begun in a busy group, expected %d", f.begunCount, minWindow)
+	if expected := minWindow / backgroundDivisor; f.begunCount < expected || f.begunCount > expected*21/20 {
+		t.Errorf("%d items have begun in a busy group, expected %d", f.begunCount, expected)
 	}
 }
 
 func TestSustainedTimersKeepUpOnBusyGroup(t *testing.T) {
 	const entryInterval, timersPerEntry = 6 * time.Millisecond, 120
 	s, dueCount, maxDueCount := New(0, minWindow), 0, 0
-	timers := s.NewAllowance(ClassControl)
+	timers := s.NewAllowance(ClassControl, 1)
 	now := entryInterval
 	for ; now < 10*time.Minute; now += entryInterval {
 		timers.SetDemand(dueCount > 0)
@@ -192,7 +192,71 @@ func TestSustainedTimersKeepUpOnBusyGroup(t *testing.T) {
 	for endTime := now + 20*time.Second; now < endTime; now += entryInterval {
 		s.Dispatch(now, minWindow*3/4)
 	}
-	if s.backgroundAge != 0 {
-		t.Errorf("backgroundAge is %v after 20s without background work, expected 0", s.backgroundAge)
+	if age := s.classes[ClassControl].credit.age; age != 0 {
+		t.Errorf("the age is %v after 20s without background work, expected 0", age)
+	}
+}
+
+func TestAllowanceGrantsWholeTurnsAtTheRateOfItsCredit(t *testing.T) {
+	const turnSize = 33
+	s, totalCount := New(0, minWindow), 0
+	a := s.NewAllowance(ClassBacklog, turnSize)
+	for now := time.Millisecond; now <= creditPeriod; now += time.Millisecond {
+		a.SetDemand(true)
+		s.Dispatch(now, minWindow/2)
+		count := a.TakeSlots()
+		a.ReleaseSlots(count)
+		totalCount += count
+		if count%turnSize != 0 {
+			t.Fatalf("an entry has %d slots, expected a multiple of %d", count, turnSize)
+		}
+	}
+	if expected := minWindow / backgroundDivisor; totalCount < expected || totalCount > expected+2*turnSize {
+		t.Errorf("%d slots are granted in a busy group, expected %d", totalCount, expected)
+	}
+}
+
+func TestLoadLimitFollowsTheBaseline(t *testing.T) {
+	// The latency of an item is 20 ms.
+	const itemsPerMillisecond, ordinaryLoad, expectedSpareCount = 50, 1000, 500
+	s, now := New(0, minWindow), time.Duration(0)
+	starts := addFlow(s, ClassStart, 0, math.MaxInt)
+	runFor := func(duration time.Duration, activeCount int) {
+		for endTime := now + duration; now < endTime; {
+			now += time.Millisecond
+			starts.SetLength(1)
+			s.Dispatch(now, activeCount-1)
+			s.RecordEntry(now, itemsPerMillisecond, time.Millisecond, 0)
+		}
+	}
+	requireSpareCount := func(situation string, expected int) {
+		t.Helper()
+		if count := s.GetSpareCount(); count < expected*19/20 || count > expected*21/20 {
+			t.Errorf("%d slots are spare %s, expected %d", count, situation, expected)
+		}
+	}
+	runFor(5*time.Second, minWindow)
+	runFor(3*time.Second, ordinaryLoad)
+	requireSpareCount("after an overload", expectedSpareCount)
+	s.SetDownstreamCounts(100, 200)
+	runFor(time.Millisecond, ordinaryLoad)
+	requireSpareCount("behind queues outside the window", expectedSpareCount-300)
+	s.SetDownstreamCounts(0, 0)
+	// Neither a full window nor the limit itself may raise the baseline while a backlog waits.
+	backlog := addFlow(s, ClassBacklog, math.MaxInt, math.MaxInt)
+	runFor(time.Second, minWindow+1)
+	runFor(time.Second, 2*ordinaryLoad)
+	backlog.SetLength(0)
+	runFor(time.Millisecond, ordinaryLoad)
+	requireSpareCount("after a backlog", expectedSpareCount)
+}
+
+func TestMinimumDelayIgnoresAShortOverload(t *testing.T) {
+	var delay MinimumDelay
+	delay.AddSample(0, time.Millisecond)
+	for now := time.Second; now <= 2*delayPeriod; now += time.Second {
+		if estimate := delay.AddSample(now, time.Second); (estimate == time.Second) != (now == 2*delayPeriod) {
+			t.Errorf("the estimate is %v after %v, expected it to rise after %v", estimate, now, 2*delayPeriod)
+		}
 	}
 }

@@ -62,6 +62,7 @@ func (s *Scheduler) RecordEntry(now time.Duration, itemCount int, commitDelay, r
 	if elapsed := now - w.sampleTime; elapsed >= max(minSamplePeriod, activeTime) {
 		needed := int(time.Duration(w.itemCount) * activeTime / elapsed)
 		w.size = min(w.maxSize, max(minWindow, needed, w.size*7/8))
+		s.loadLimiter.endSample(w.itemCount, elapsed, activeTime)
 		w.itemCount, w.sampleTime = 0, now
 	}
 }

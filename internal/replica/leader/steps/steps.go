@@ -184,7 +184,7 @@ func (s *Runner) PredictBacklogAllowance() int {
 	if s.State.HasBacklog {
 		return 0
 	}
-	return max(0, min(maxPredictedWakeUps, s.Scheduler.GetWindow()/2-s.runs.Len()))
+	return min(maxPredictedWakeUps, s.Scheduler.GetSpareCount())
 }
 
 func (s *Runner) queryAnswers() {

@@ -10,8 +10,14 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
-// minLagBytes is an outbox that its receiver applies without delaying other work.
-const minLagBytes = 256 << 10
+const (
+	// minLagBytes is an outbox that its receiver applies without delaying other work.
+	minLagBytes = 256 << 10
+	// bytesPerMessage is about the size of a prepare or a commit.
+	bytesPerMessage = 64
+	// From maxQueueLag on, a stream counts as interrupted, and no longer slows down background work.
+	maxQueueLag = time.Second
+)
 
 // CongestionControl bounds the outbox to a group that acknowledges nothing, without affecting the transactions
 // that do not involve it. A group is congested while its outbox has Settings.MaxOutboxBytes. A start whose first
@@ -29,6 +35,8 @@ type CongestionControl struct {
 	// startRefusals is nil, or has for each group the refusal that its queue delay causes.
 	startRefusals []*request.Error
 	laggingGroups []int
+	// queuedBytes is the largest outbox with a lag below maxQueueLag.
+	queuedBytes int
 }
 
 // NewCongestionControl measures the outboxes of group.
@@ -86,13 +94,19 @@ func (c *CongestionControl) FindCongestedGroup(step *enginepb.Step) (group int, 
 
 // UpdateLags takes Manager.GetLag, and the value from which a group lags.
 func (c *CongestionControl) UpdateLags(getLag func(group int) time.Duration, maxLag time.Duration) {
-	c.laggingGroups = c.laggingGroups[:0]
+	c.laggingGroups, c.queuedBytes = c.laggingGroups[:0], 0
 	for group := range c.state.Streams {
-		if c.getOutboxBytes(group) >= minLagBytes && getLag(group) >= maxLag {
+		lag, byteCount := getLag(group), c.getOutboxBytes(group)
+		if byteCount >= minLagBytes && lag >= maxLag {
 			c.laggingGroups = append(c.laggingGroups, group)
+		} else if lag < maxQueueLag {
+			c.queuedBytes = max(c.queuedBytes, byteCount)
 		}
 	}
 }
+
+// GetQueuedMessageCount estimates the unacknowledged messages of the longest stream that advances, as of UpdateLags.
+func (c *CongestionControl) GetQueuedMessageCount() int { return c.queuedBytes / bytesPerMessage }
 
 // IsBlocking reports whether group may block a step.
 func (c *CongestionControl) IsBlocking(group int) bool {

@@ -1,0 +1,56 @@
+package schedules
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+)
+
+// measureLatency starts one transaction in group 0 per interval, until isDone. It returns the longest time from a start
+// to its commit. No start may be refused.
+func (s *scenario) measureLatency(interval time.Duration, isDone func() bool, instructions ...script.Instruction) time.Duration {
+	s.t.Helper()
+	var stream startStream
+	var latencies []time.Duration
+	startCount := 0
+	for endTime := s.World.Now() + time.Minute; !isDone(); startCount++ {
+		s.require(s.World.Now() < endTime, "the load has lasted one minute")
+		id, startTime := s.newName("ordinary", 0), s.World.Now()
+		s.OnOutcome(id, func(*reprisev1.Transaction) { latencies = append(latencies, s.World.Now()-startTime) })
+		s.offerStarts(&stream, nil, newStart(id, 0, instructions...))
+		s.World.RunFor(interval)
+	}
+	s.runUntil("each start is refused or has ended", func() bool { return len(latencies)+stream.refusalCount == startCount })
+	s.require(stream.refusalCount == 0, "%d of %d starts are refused: %s", stream.refusalCount, startCount, stream.lastRefusal)
+	return slices.Max(latencies)
+}
+
+func (s *scenario) newTimeCondition(duration time.Duration) func() bool {
+	endTime := s.World.Now() + duration
+	return func() bool { return s.World.Now() >= endTime }
+}
+
+func (s *scenario) newOutcomeCondition(ids []string) func() bool {
+	return func() bool { return !slices.ContainsFunc(ids, func(id string) bool { return s.GetOutcome(id) == nil }) }
+}
+
+func TestWakeUpKeepsTheQueueOfAnEndpointShort(t *testing.T) {
+	// The endpoint has two slots, and serves about 180 requests per second.
+	const burstCount, interval, maxLatency, maxBurstDuration = 800, 25 * time.Millisecond, 1200 * time.Millisecond, 7 * time.Second
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		fetch := script.Instruction{Kind: script.KindFetch, Key: script.ReadOnlyEndpoint}
+		ids := s.startBurst(burstCount, burstSubscription, fetch)
+		s.measureLatency(interval, s.newTimeCondition(2*time.Second), fetch)
+		startTime := s.World.Now()
+		s.Publish(newMessage(script.NewsTopic, burstKey, "publication"))
+		latency := s.measureLatency(interval, s.newOutcomeCondition(ids), fetch)
+		duration := s.World.Now() - startTime
+		s.t.Logf("latency %v, duration %v", latency, duration)
+		s.require(latency <= maxLatency, "another transaction has taken %v, expected at most %v", latency, maxLatency)
+		s.require(duration <= maxBurstDuration, "the burst has taken %v, expected at most %v", duration, maxBurstDuration)
+	})
+}
