@@ -1,6 +1,11 @@
 package simulator
 
-import "time"
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
 
 // maxTaskBacklog exceeds every timeout of the attestations, and is far below the limit of the liveness check.
 const maxTaskBacklog = 20 * time.Second
@@ -25,6 +30,21 @@ func (n *Node) reserveWorker(taskCount int) time.Duration {
 	}
 	n.ExecutedTaskCount += taskCount
 	return n.busyUntil - now
+}
+
+// applyCapacity gives a node's state stage a finite throughput.
+type applyCapacity struct {
+	// GetApplyDuration, unless nil, returns for how long the state stage stalls after it has applied entry.
+	GetApplyDuration func(entry *enginepb.Entry) time.Duration
+	applyEndTime     time.Duration
+}
+
+func (n *Node) chargeApplyDuration(data []byte) {
+	if n.GetApplyDuration != nil && len(data) > 0 {
+		now := n.cluster.World.Now()
+		n.applyEndTime = max(n.applyEndTime, now) + n.GetApplyDuration(decodeEntry(data))
+		n.StallStage(platform.StageState, n.applyEndTime-now)
+	}
 }
 
 // slowDownTasks makes each task in the group of node cost time, by a factor of up to two more on some nodes.

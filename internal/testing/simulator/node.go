@@ -36,6 +36,7 @@ type Node struct {
 	ExecutionAlteration Alteration
 	StorageDefect       StorageDefect
 	workerCapacity
+	applyCapacity
 
 	cluster *Cluster
 	// downUntil is the time before which the process is not restarted.
@@ -184,6 +185,7 @@ func (o observer) ObserveEntry(index uint64, data []byte) {
 		}
 		o.runEntryHook(c.Hooks.OnCommit, data)
 	}
+	o.chargeApplyDuration(data)
 	o.alterStateBeforeEntry(data)
 }
 

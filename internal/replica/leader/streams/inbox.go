@@ -19,14 +19,15 @@ const (
 	// A chunk does not wait for the scheduler while the unapplied ones occupy less than 1/directDivisor of the window.
 	directDivisor = 8
 	// An entry with chunks of a backlog occupies at least 1/backlogEntryDivisor of the window.
-	backlogEntryDivisor = 8
+	backlogEntryDivisor = 16
 
 	chunkMessagesTag = 2*wire.TagStride + wire.BytesTag
 )
 
 // Inbox proposes the chunks of other groups. Most of their messages finish transactions, so some are always in flight.
 // Beyond those, each group has a share of the window. It is large, because a lasting queue lowers the capacity; see
-// CongestionControl. A queued chunk is unacknowledged, so the sender's window bounds each queue.
+// CongestionControl. A backlog would thus displace the group's clients, so it is background work unless those overload the
+// group anyway. A queued chunk is unacknowledged, so the sender's window bounds each queue.
 type Inbox struct {
 	proposals *proposals.Queue
 	scheduler *scheduler.Scheduler
@@ -93,16 +94,20 @@ func (b *Inbox) addChunk(chunk *enginepb.Chunk, now time.Duration) {
 
 // ProposeChunks precedes each Dispatch. It proposes the chunks that need not wait, and asks for slots for the others.
 func (b *Inbox) ProposeChunks() {
-	for b.queuedCount > 0 && b.GetActiveCount() <= b.scheduler.GetWindow()/directDivisor && b.hasFreeBytes() {
+	isServingClients, window := b.scheduler.IsServingPromptly(), b.scheduler.GetWindow()
+	for skippedCount := 0; b.queuedCount > 0 && skippedCount < len(b.queues) && b.GetActiveCount() <= window/directDivisor && b.hasFreeBytes(); {
 		b.nextGroup = (b.nextGroup + 1) % len(b.queues)
-		if queue := b.queues[b.nextGroup]; queue.messageCount > 0 {
+		skippedCount++
+		if queue := b.queues[b.nextGroup]; queue.messageCount > 0 && !(isServingClients && queue.isBacklog) {
 			b.proposeNext(queue)
+			skippedCount = 0
 		}
 	}
 	for _, queue := range b.queues {
 		if queue.messageCount == 0 {
 			queue.overdraftCount = 0
 		}
+		queue.flow.SetBackground(isServingClients && queue.isBacklog)
 		queue.flow.SetLength((queue.overdraftCount + queue.messageCount + messagesPerSlot - 1) / messagesPerSlot)
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // measureLatency starts one transaction in group 0 per interval, until isDone. It returns the longest time from a start
@@ -52,5 +54,32 @@ func TestWakeUpKeepsTheQueueOfAnEndpointShort(t *testing.T) {
 		s.t.Logf("latency %v, duration %v", latency, duration)
 		s.require(latency <= maxLatency, "another transaction has taken %v, expected at most %v", latency, maxLatency)
 		s.require(duration <= maxBurstDuration, "the burst has taken %v, expected at most %v", duration, maxBurstDuration)
+	})
+}
+
+func TestBacklogOfAReturningGroupDelaysNoLocalTransaction(t *testing.T) {
+	// The ordinary load takes a third of the capacity of Apply.
+	const commandDuration, chunkByteDuration, interval = 500 * time.Microsecond, 40 * time.Microsecond, 3 * time.Millisecond
+	const maxLatency, maxRecoveryDuration = 750 * time.Millisecond, 10 * time.Second
+	options := simulator.Options{GroupCount: 2, Settings: topology.Settings{MaxBacklog: 128}}
+	runSchedule(t, "", options, func(s *scenario) {
+		ids := s.queueRemoteAnswers()
+		for _, node := range s.GetGroup(0) {
+			node.GetApplyDuration = func(entry *enginepb.Entry) time.Duration {
+				duration := time.Duration(len(entry.Starts)+len(entry.Steps)+len(entry.Decisions)) * commandDuration
+				for _, chunk := range entry.Chunks {
+					duration += time.Duration(len(chunk.Content)) * chunkByteDuration
+				}
+				return duration
+			}
+		}
+		s.measureLatency(interval, s.newTimeCondition(time.Second))
+		startTime := s.World.Now()
+		s.World.SetMessageFilter(nil)
+		latency := s.measureLatency(interval, s.newOutcomeCondition(ids))
+		duration := s.World.Now() - startTime
+		s.t.Logf("latency %v, duration %v", latency, duration)
+		s.require(latency <= maxLatency, "a local transaction has taken %v, expected at most %v", latency, maxLatency)
+		s.require(duration <= maxRecoveryDuration, "the backlog has taken %v, expected at most %v", duration, maxRecoveryDuration)
 	})
 }
