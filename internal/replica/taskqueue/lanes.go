@@ -108,6 +108,27 @@ func (l *lane) sealBatch() {
 	}
 }
 
+// takeBatch removes the next batch of l. It splits one that was sealed before its program proved to be very expensive.
+func (q *Queue) takeBatch(l *lane) *batch {
+	rest := l.sealed.Peek()
+	if !l.owner.isVeryExpensive() || len(rest.tasks) <= q.getBatchSize(l.owner) {
+		return l.sealed.Pop()
+	}
+	return rest.splitTasks(q.getBatchSize(l.owner))
+}
+
+// splitTasks moves the first taskCount tasks of b, which has not started, to a new batch.
+func (b *batch) splitTasks(taskCount int) *batch {
+	first, byteCount := *b, b.tasks[taskCount-1].end
+	first.encoded, first.tasks = b.encoded[:byteCount:byteCount], b.tasks[:taskCount:taskCount]
+	b.encoded, b.tasks = b.encoded[byteCount:], b.tasks[taskCount:]
+	for index := range b.tasks {
+		b.tasks[index].start -= byteCount
+		b.tasks[index].end -= byteCount
+	}
+	return &first
+}
+
 func (q *Queue) isPartialBatchDue(l *lane) bool {
 	if l.runningCount < maxPacedBatches {
 		return l.pacer.TryAcquire(len(l.open.tasks), false)

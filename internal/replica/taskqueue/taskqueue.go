@@ -215,7 +215,7 @@ func (q *Queue) Flush() {
 			for l.sealed.Len() > 0 && q.mayStartBatch(l) && !q.isHeld(l.sealed.Peek()) {
 				l.runningCount++
 				l.lastStartTime = q.config.Loop.Now()
-				q.runBatch(d, l.sealed.Pop())
+				q.runBatch(d, q.takeBatch(l))
 			}
 		}
 	}
