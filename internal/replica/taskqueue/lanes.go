@@ -28,7 +28,7 @@ const (
 	maxExpensiveBatches = 8
 	targetBatchTime     = 16 * time.Millisecond
 	minBatchTasks       = 4
-	// maxNewBatches applies until the first batch of a program has ended.
+	// maxNewBatches applies from the end of the first task of a program until that of its next batch.
 	maxNewBatches = 2
 )
 
@@ -47,6 +47,8 @@ type lane struct {
 	lastEndTime   time.Duration
 	share         workerShare
 	timerIsSet    bool
+	// isProbing is set while the first task of owner runs alone.
+	hasStarted, isProbing bool
 }
 
 func (q *Queue) newLane(owner *program) *lane {
@@ -85,6 +87,9 @@ func (q *Queue) getBatchSize(p *program) int {
 
 // recordTaskTime is called for each task of p, which has run in l.
 func (q *Queue) recordTaskTime(p *program, l *lane, taskTime time.Duration) {
+	if l.isProbing && taskTime < targetBatchTime {
+		return // One short task is too little to measure.
+	}
 	if p.isNew {
 		p.taskTime, p.isNew = 0, false
 	}
@@ -109,12 +114,19 @@ func (l *lane) sealBatch() {
 }
 
 // takeBatch removes the next batch of l. It splits one that was sealed before its program proved to be very expensive.
+// The first task of a program runs alone, because the workers isolate a batch of slow tasks all at once.
 func (q *Queue) takeBatch(l *lane) *batch {
-	rest := l.sealed.Peek()
-	if !l.owner.isVeryExpensive() || len(rest.tasks) <= q.getBatchSize(l.owner) {
+	rest, maxTaskCount := l.sealed.Peek(), maxBatchTasks
+	if p := l.owner; p.isVeryExpensive() {
+		maxTaskCount = q.getBatchSize(p)
+	} else if p != nil && p.isNew && !l.hasStarted {
+		maxTaskCount, l.isProbing = 1, true
+	}
+	l.hasStarted = true
+	if len(rest.tasks) <= maxTaskCount {
 		return l.sealed.Pop()
 	}
-	return rest.splitTasks(q.getBatchSize(l.owner))
+	return rest.splitTasks(maxTaskCount)
 }
 
 // splitTasks moves the first taskCount tasks of b, which has not started, to a new batch.

@@ -3,6 +3,7 @@ package taskqueue
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -18,6 +19,8 @@ type timedExecutor struct {
 	// batchNames has the distinct names of each batch, and deliveries its callback.
 	batchNames [][]string
 	deliveries []func()
+	// transactionIDs has one element for each task.
+	transactionIDs []string
 }
 
 func (e *timedExecutor) Execute(_ string, encoded []byte, deliver func([]*programpb.TaskResult, error)) {
@@ -27,6 +30,7 @@ func (e *timedExecutor) Execute(_ string, encoded []byte, deliver func([]*progra
 	var total time.Duration
 	for _, task := range tasks.Tasks {
 		names, total = append(names, task.Name), total+e.taskTimes[task.Name]
+		e.transactionIDs = append(e.transactionIDs, task.TransactionId)
 	}
 	result := &programpb.TaskResult{WorkerTime: uint32(total.Microseconds()) / uint32(len(names))}
 	results := slices.Repeat([]*programpb.TaskResult{result}, len(names))
@@ -65,6 +69,39 @@ func TestOnlyAnExpensiveProgramKeepsItsOwnBatches(t *testing.T) {
 		_, limit := q.CountFreeTasks(1, programpb.TaskKind_TASK_KIND_STEP, "varying", ClassStep, window)
 		if !slices.EqualFunc(executor.batchNames, phase.expectedNames, slices.Equal) || limit != phase.expectedLimit {
 			t.Errorf("the batches are %q and the limit is %d, expected %+v", executor.batchNames, limit, phase)
+		}
+	}
+}
+
+func TestBurstOfANewProgramRunsInLargeBatchesOnlyIfItIsCheap(t *testing.T) {
+	const taskCount = 400
+	for taskTime, expectedMaxSize := range map[time.Duration]int{0: 32, 50 * time.Millisecond: minBatchTasks} {
+		executor := &timedExecutor{taskTimes: map[string]time.Duration{"burst": taskTime}}
+		q := New(Config{
+			Loop: &leadertest.ManualLoop{}, Executor: executor, IsRemoved: func(uint32) bool { return false },
+			FindExecutable: func(uint32) (string, bool) { return "", true },
+		})
+		var finishedIDs []string
+		for index := range taskCount {
+			id := strconv.Itoa(index)
+			q.Add(1, &programpb.Task{Name: "burst", TransactionId: id}, func(*programpb.TaskResult) { finishedIDs = append(finishedIDs, id) })
+		}
+		q.Flush()
+		if len(executor.transactionIDs) != 1 {
+			t.Errorf("%d tasks start before the first result, expected 1", len(executor.transactionIDs))
+		}
+		maxSize := 0
+		for index := 0; index < len(executor.deliveries); index++ {
+			previousCount := len(finishedIDs)
+			executor.deliveries[index]()
+			maxSize = max(maxSize, len(finishedIDs)-previousCount)
+			q.Flush()
+		}
+		if _, byteCount := q.GetBacklog(); len(finishedIDs) != taskCount || !slices.Equal(finishedIDs, executor.transactionIDs) || byteCount != 0 {
+			t.Errorf("the tasks %q have finished and %d bytes remain, expected those that have run: %q", finishedIDs, byteCount, executor.transactionIDs)
+		}
+		if maxSize != expectedMaxSize {
+			t.Errorf("the largest batch of tasks of %v has %d, expected %d", taskTime, maxSize, expectedMaxSize)
 		}
 	}
 }

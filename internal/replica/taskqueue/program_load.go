@@ -34,7 +34,7 @@ type program struct {
 	entries []*programEntry
 	// taskTime follows a longer task at once, and shorter ones gradually.
 	taskTime time.Duration
-	// isNew is set until the first result.
+	// isNew is set until taskTime has been measured.
 	isNew bool
 	// lane is nil until the program has been expensive. separationEndTime is zero once it has passed.
 	lane              *lane

@@ -305,6 +305,7 @@ func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programp
 			task.done(result)
 		}
 	}
+	l.isProbing = false
 	if l.owner == nil {
 		q.cheapTaskCount += len(results)
 	} else if isFirstDelivery {
@@ -322,7 +323,7 @@ func (q *Queue) retryBatch(d *deploymentQueue, b *batch, cause error) {
 	}
 	d.failure = cause
 	if owner := b.lane.owner; owner != nil {
-		owner.isNew = false
+		owner.isNew, b.lane.isProbing = false, false
 	}
 	q.config.Loop.After(retryDelay, func() { q.runBatch(d, b) })
 }

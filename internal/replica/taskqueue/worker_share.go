@@ -59,6 +59,8 @@ func (q *Queue) mayStartBatch(l *lane) bool {
 	switch {
 	case l.owner == nil:
 		return l.runningCount < maxRunningBatches
+	case l.isProbing:
+		return false
 	case l.owner.isNew:
 		return l.runningCount < maxNewBatches
 	case q.isShareLimited(l.owner) && q.config.Loop.Now() < l.share.resumeTime:
