@@ -129,7 +129,7 @@ func (n *Node) submitWrite() {
 // getWriteDurations implements Client.GetWriteDurations.
 func (n *Node) getWriteDurations() (shortest, latest time.Duration) {
 	durations := n.writer.durations[:]
-	return slices.Min(durations), slices.Max(durations[:2])
+	return slices.Min(durations), slices.Max(durations[:4])
 }
 
 // storeDurably runs off the loop, and can be repeated after an error. It returns the log's last position.
