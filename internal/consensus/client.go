@@ -99,8 +99,8 @@ func (c *Client) GetStatus() Status {
 // GetLease returns the lease of the present term, or nil if this node does not lead.
 func (c *Client) GetLease() *platform.Lease { return c.view.lease }
 
-// GetWriteDurations returns the duration of the fastest of the last eight log writes, and of the slower of the last
-// two, as of the last tick. Each is zero until it is measured.
+// GetWriteDurations returns the duration of the fastest of the last eight log writes, and of the slowest of the last
+// four, as of the last tick. Each is zero until it is measured.
 func (c *Client) GetWriteDurations() (shortest, latest time.Duration) {
 	return c.view.shortestWrite, c.view.latestWrite
 }
@@ -108,6 +108,9 @@ func (c *Client) GetWriteDurations() (shortest, latest time.Duration) {
 // GetShortestRoundTrip returns the least time in which a majority has answered one of a leader's recent heartbeats, or
 // zero. Unlike the round trip of a frame, it includes no wait for Apply.
 func (c *Client) GetShortestRoundTrip() time.Duration { return c.view.shortestRoundTrip }
+
+// GetWakeDelay returns the mean time by which the timers of the last second were late, or zero until it is measured.
+func (c *Client) GetWakeDelay() time.Duration { return c.view.wakeDelay }
 
 // StepDown transfers leadership, if this node has it, to the most suitable peer. The node then behaves
 // for a few seconds as if Application.CanLead returned false. ChangeRole reports the result.

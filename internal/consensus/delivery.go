@@ -38,7 +38,7 @@ type nodeView struct {
 
 // tickSample is the part of a nodeView that changes too often to deliver each change.
 type tickSample struct {
-	shortestWrite, latestWrite, shortestRoundTrip time.Duration
+	shortestWrite, latestWrite, shortestRoundTrip, wakeDelay time.Duration
 	// successorSlots has the bit 1<<slot for each peer to which the node would offer its leadership.
 	successorSlots uint8
 }
@@ -78,7 +78,7 @@ func (n *Node) takeTickSample() {
 	sample := &n.deliveries.sample
 	sample.shortestWrite, sample.latestWrite = n.getWriteDurations()
 	sample.shortestRoundTrip = slices.Min(n.lease.roundTrips[:])
-	sample.successorSlots = n.getSuccessorSlots()
+	sample.wakeDelay, sample.successorSlots = n.wakes.getDelay(), n.getSuccessorSlots()
 }
 
 // deliverCallback makes the Client call run on the state stage, after it has applied the entries up to n.applied.

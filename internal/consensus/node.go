@@ -75,6 +75,7 @@ type Node struct {
 	preVotes   preVoteTally
 	reads      readQueue
 	lease      leaseState
+	wakes      wakeMeter
 	snapshots  snapshotState
 	coalescer  messageCoalescer
 	peers      [platform.GroupSize]peerState
@@ -305,6 +306,7 @@ func (n *Node) stepRaft(message *raftpb.Message) {
 func (n *Node) handleTick() {
 	n.stage.After(n.config.getTickInterval(), n.handleTick)
 	n.tickCount++
+	n.wakes.recordTick(n.stage.Now(), n.config.getTickInterval())
 	n.sendSurveyProbes()
 	if n.haltReason != "" {
 		return

@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	stealSampleInterval = time.Second
+	stealSampleInterval = 200 * time.Millisecond
 	// stealWindowSamples is the number of intervals that one value covers.
-	stealWindowSamples = 4
-	// minDemandTicks, half a core in ticks of 10 ms, keeps the value of a nearly idle machine near zero.
-	minDemandTicks = 50 * stealWindowSamples
+	stealWindowSamples = 6
+	// minDemandTicks, one core in ticks of 10 ms, keeps the value of a nearly idle machine near zero.
+	minDemandTicks = 20 * stealWindowSamples
 )
 
 // cpuTicks is the time of all CPUs since the boot.

@@ -2,6 +2,7 @@ package schedules
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +37,67 @@ func TestLeaderWithStealTimeHandsOver(t *testing.T) {
 		successor := s.waitForSuccessor(leader)
 		s.require(successor == followers[2], "node %v leads, expected %v, which has the least steal time", successor.ID, followers[2].ID)
 		s.commitTransactions(0, 3)
+	})
+}
+
+// runWithStalls stops each node that isStalling selects for 8 ms of every 16 on average, until isDone or for duration.
+func (s *scenario) runWithStalls(duration time.Duration, isStalling func(*simulator.Node) bool, isDone func() bool) {
+	for endTime := s.World.Now() + duration; s.World.Now() < endTime && !isDone(); {
+		stalled := slices.DeleteFunc(slices.Clone(s.GetGroup(0)), func(node *simulator.Node) bool { return !isStalling(node) })
+		for _, node := range stalled {
+			node.Pause()
+		}
+		s.World.RunFor(time.Duration(s.World.Random().ExpFloat64() * float64(8*time.Millisecond)))
+		for _, node := range stalled {
+			node.Resume()
+		}
+		s.World.RunFor(time.Duration(s.World.Random().ExpFloat64() * float64(8*time.Millisecond)))
+	}
+}
+
+func TestLeaderLeavesASlowProcessorQuickly(t *testing.T) {
+	for name, maxDuration := range map[string]time.Duration{"steal time": time.Second, "stalls": 3 * time.Second} {
+		runSchedule(t, name, simulator.Options{}, func(s *scenario) {
+			leader := s.waitForSettledLeader()
+			setStealPercent(0, s.GetGroup(0)...)
+			s.World.RunFor(5 * time.Second)
+			if name == "steal time" {
+				setStealPercent(55, leader)
+			}
+			startTime := s.World.Now()
+			hasSuccessor := func() bool { return s.FindLeader(0) != nil && s.FindLeader(0) != leader }
+			s.runWithStalls(maxDuration, func(node *simulator.Node) bool { return node == leader && name == "stalls" }, hasSuccessor)
+			s.t.Logf("the handover took %v", s.World.Now()-startTime)
+			s.require(hasSuccessor(), "node %v still leads after %v", leader.ID, maxDuration)
+		})
+	}
+}
+
+func TestLeaderStaysAfterSinglePausesAndStallsOfAllNodes(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		leader := s.waitForSettledLeader()
+		term := leader.GetStatus().Term
+		setStealPercent(0, s.GetGroup(0)...)
+		for range 10 {
+			leader.Pause()
+			s.World.RunFor(300 * time.Millisecond)
+			leader.Resume()
+			s.World.RunFor(time.Second)
+		}
+		s.runWithStalls(time.Minute, func(*simulator.Node) bool { return true }, func() bool { return false })
+		s.require(s.WaitForLeader(0).GetStatus().Term == term, "the leader hands over to a peer that is as slow")
+	})
+}
+
+// A saturated leader delays its own timers, and every follower looks faster.
+func TestLeadershipDoesNotCircleIfItSlowsEachLeader(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		term := s.waitForSettledLeader().GetStatus().Term
+		setStealPercent(0, s.GetGroup(0)...)
+		s.World.RunFor(5 * time.Second)
+		s.runWithStalls(time.Minute, func(node *simulator.Node) bool { return node.GetReplica().IsLeading() }, func() bool { return false })
+		handoverCount := s.WaitForLeader(0).GetStatus().Term - term
+		s.require(handoverCount <= platform.GroupSize, "the leader has changed %d times, expected at most %d", handoverCount, platform.GroupSize)
 	})
 }
 
