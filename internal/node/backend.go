@@ -80,6 +80,7 @@ func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]re
 		refusals = current.replica.Writes.GetRefusals()
 	}
 	submitWrites := replicaapi.PrepareWrites(writes, refusals)
+	b.elections.waitForLeader(ctx)
 	b.writes.beginWrite()
 	defer b.writes.endWrite()
 	results, err := callStage(ctx, b.node, platform.StageScheduling, outcomeUnknown, submitWrites)
@@ -88,6 +89,7 @@ func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]re
 }
 
 func (b backend) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
+	b.elections.waitForLeader(ctx)
 	return limitLookup(ctx, b.pendingLookupIDs, len(request.Ids), func() (*reprisev1.LookupResponse, error) {
 		return callHandler(context.WithoutCancel(ctx), b.node, notLeader, replicaapi.LookUpTransactions, request)
 	})

@@ -92,6 +92,7 @@ func (b backend) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*rep
 func (b backend) StreamOutcomes(
 	ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error,
 ) error {
+	b.elections.waitForLeader(ctx)
 	position, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done replicaapi.Callback[outcomecursor.Position]) {
 		r.Outcomes.OpenOutcomeStream(request.Cursor, request.FromLatest, replicaapi.ConvertError(done))
 	})

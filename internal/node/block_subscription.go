@@ -31,6 +31,7 @@ type blockSubscription struct {
 
 // subscribeBlocks returns a subscription that lasts at most as long as ctx.
 func (b backend) subscribeBlocks(ctx context.Context) (subscription *blockSubscription, err error) {
+	b.elections.waitForLeader(ctx)
 	s := &blockSubscription{ctx: ctx, encodedBlocks: make(chan []byte, maxSubscribedBlocks)}
 	s.lastSequence, err = callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done replicaapi.Callback[uint64]) {
 		s.replicaDone = b.instance.Load().loop.Done()

@@ -135,6 +135,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	n.instance.Store(running)
 	err = loop.Run(ctx, func() {
 		opened.Flush()
+		n.elections.setElecting(opened.AwaitsLeader())
 		n.publishShardMap(opened.GetShardMap())
 	})
 	n.instance.Store(nil)

@@ -75,6 +75,7 @@ type node struct {
 	addresses     topology.Node
 	configuration atomic.Pointer[configuration]
 	writes        writeGate
+	elections     electionGate
 	// upgrade is the progress towards Config.Successor.
 	upgrade upgradeProgress
 	// upgradeCommit is nil unless this data directory has seen an upgrade.

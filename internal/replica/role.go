@@ -142,5 +142,11 @@ func (r *Replica) IsLeading() bool { return r.leadership.leader != nil }
 // IsServing reports whether this replica leads its group and accepts requests.
 func (r *Replica) IsServing() bool { return r.leadership.isServing() }
 
+// AwaitsLeader reports whether this replica neither serves nor knows another leader.
+func (r *Replica) AwaitsLeader() bool {
+	slot := r.consensus.GetStatus().LeaderSlot
+	return slot == platform.NoSlot || slot == r.config.Self.Slot && !r.IsServing()
+}
+
 // CheckServing returns an error unless IsServing is true.
 func (r *Replica) CheckServing() *request.Error { return r.leadership.checkServing() }

@@ -361,10 +361,10 @@ func (f *Scheduler) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 
 // HandleTick runs the timeouts.
 func (f *Scheduler) HandleTick(now time.Duration) {
-	f.gate.HandleTick(now)
 	if f.resumeAfterEarlierLeases() {
 		f.queryClaimants()
 	}
+	f.gate.HandleTick(now)
 	f.resumeArchivedJobs()
 	f.completePause()
 	f.removeEndedJobs()
