@@ -84,6 +84,7 @@ func (c *Client) Receive(from platform.NodeID, channel platform.Channel, payload
 func (c *Client) Flush() {
 	c.handleEvents()
 	c.applyEarlyEntry()
+	c.reportEarlyCommit()
 	c.sendReads()
 	c.notifyRoleChange()
 }

@@ -64,6 +64,15 @@ func (c *Client) applyEarlyEntry() {
 	}
 }
 
+// reportEarlyCommit relies on the term: its leader has every committed entry, and has sent those that were applied early.
+func (c *Client) reportEarlyCommit() {
+	status := &c.view.status
+	index := min(status.CommitIndex, c.early.last.index)
+	if index > c.applied.index && status.Term == c.early.last.term && c.config.ReportEarlyCommit != nil {
+		c.config.ReportEarlyCommit(index)
+	}
+}
+
 // restartAfterContradiction discards the state, which has no means to undo an entry.
 func (c *Client) restartAfterContradiction(committed logPosition) {
 	c.isHalted = true

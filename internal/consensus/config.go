@@ -100,6 +100,9 @@ type Config struct {
 	// installed first. If another entry commits instead, the replica restarts with ErrAppliedEntryReplaced.
 	ApplyEarly    func(index, term uint64, data []byte)
 	MayApplyEarly func(data []byte) bool
+	// ReportEarlyCommit, unless nil, tells that the entries of ApplyEarly up to index have committed. Apply gets them only
+	// once this node's own log has stored them. Calls may repeat an index.
+	ReportEarlyCommit func(index uint64)
 	// VerifySnapshot loads what WriteSnapshot has written into directory, and frees it again. It is called in a job on
 	// platform.QueueSnapshot. An error keeps the snapshot from replacing the previous one and the log, and matches
 	// platform.ErrCorrupt if the files were read.

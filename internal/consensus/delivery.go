@@ -122,12 +122,14 @@ func (n *Node) getEntryData(committed *raftpb.Entry) ([]byte, error) {
 	return decompressEntry(committed)
 }
 
-// sendDelivery does not wake the state stage for a new commit index alone.
+// sendDelivery wakes the state stage for a new commit index alone only on a follower whose log lags behind that.
 func (n *Node) sendDelivery() {
 	sent, receive := n.deliveries.next, n.deliveries.receive
 	previousView := sent.view
 	sent.view = n.buildView()
-	previousView.status.CommitIndex = sent.view.status.CommitIndex
+	if n.isLeader() || n.hardState.commit <= n.writer.durableLast.index {
+		previousView.status.CommitIndex = sent.view.status.CommitIndex
+	}
 	if len(sent.events) > 0 || len(sent.appendedEntries) > 0 || sent.view != previousView {
 		n.deliveries.next = delivery{view: sent.view}
 		posted := sent // Only this copy escapes to the heap.

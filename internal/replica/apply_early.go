@@ -50,13 +50,25 @@ func (r *Replica) mayApplyEarly(data []byte) bool {
 
 // applyEarly implements consensus.Config.ApplyEarly.
 func (r *Replica) applyEarly(index, term uint64, data []byte) {
-	if _, commands := attestation.SplitEntry(data); len(commands) > 0 {
+	_, commands := attestation.SplitEntry(data)
+	if r.config.Observer != nil {
+		r.config.Observer.ObserveEarlyEntry(index, commands)
+	}
+	if len(commands) > 0 {
 		if r.machine.committedHash == 0 {
 			r.machine.committedHash = r.machine.state.GetAttestedHash()
 		}
 		r.replayTasks.HoldUntilCommit(index)
 		r.applyCommands(logPosition{index, term}, commands)
 	}
+}
+
+// handleEarlyCommit implements consensus.Config.ReportEarlyCommit. Only the replays precede this replica's own fsync.
+func (r *Replica) handleEarlyCommit(index uint64) {
+	if r.config.Observer != nil {
+		r.config.Observer.ObserveEarlyCommit(index)
+	}
+	r.replayTasks.HandleCommit(index)
 }
 
 // commitEarlyEntry completes the oldest entry of applyEarly.

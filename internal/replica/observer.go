@@ -17,6 +17,10 @@ type Observer interface {
 	// ObserveEntry is called when an entry has committed. data is empty for Raft's own entries and for
 	// those with only a confirmation, which ObserveProposal omits. Neither method gets an entry's confirmation.
 	ObserveEntry(index uint64, data []byte)
+	// ObserveEarlyEntry gets an entry that a follower applies before ObserveEntry. ObserveEarlyCommit is called if the
+	// follower learns in between that those up to index have committed.
+	ObserveEarlyEntry(index uint64, data []byte)
+	ObserveEarlyCommit(index uint64)
 	// ObserveApplied is called when the state includes the entry at index, before anything acts on it. On a follower, that
 	// may precede ObserveEntry. onCommit follows both.
 	ObserveApplied(index uint64) (onCommit func())

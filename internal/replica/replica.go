@@ -141,7 +141,7 @@ func (r *Replica) openConsensus() (err error) {
 		PrepareEntry: func(index uint64, data []byte, resume func()) bool {
 			return r.awaitWriteBacklog(resume) && values.prepareEntry(index, data, resume)
 		},
-		ApplyEarly: r.applyEarly, MayApplyEarly: r.mayApplyEarly,
+		ApplyEarly: r.applyEarly, MayApplyEarly: r.mayApplyEarly, ReportEarlyCommit: r.handleEarlyCommit,
 		VerifySnapshot: r.loader.verifySnapshot, HandleDamagedSegment: r.loader.rows.markIfCorrupt, HasValidState: r.hasValidState,
 		SyncApplication:  func(done func(error)) { r.history.Sync(done) },
 		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes,

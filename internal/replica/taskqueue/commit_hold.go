@@ -4,7 +4,7 @@ package taskqueue
 func (q *Queue) HoldUntilCommit(index uint64) { q.requiredIndex = index }
 
 // HandleCommit lets the next Flush start the tasks that wait for the log entries up to index.
-func (q *Queue) HandleCommit(index uint64) { q.commitIndex = index }
+func (q *Queue) HandleCommit(index uint64) { q.commitIndex = max(q.commitIndex, index) }
 
 // isHeld is false for a dropped batch, which ends without being executed.
 func (q *Queue) isHeld(b *batch) bool {

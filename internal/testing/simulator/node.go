@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
@@ -49,6 +51,8 @@ type Node struct {
 	state   *engine.State
 	data    engine.Data
 	loss    dataLoss
+	// earlyEntries holds those whose commit the replica has not reported.
+	earlyEntries fifo.Queue[earlyEntry]
 }
 
 func newNode(c *Cluster, id platform.NodeID) *Node {
@@ -162,7 +166,7 @@ func (s observedStage) Restart(cause error) {
 type observer struct{ *Node }
 
 func (o observer) ObserveState(state *engine.State, data engine.Data, history *history.Store) {
-	o.state, o.data, o.history = state, data, history
+	o.state, o.data, o.history, o.earlyEntries = state, data, history, fifo.Queue[earlyEntry]{}
 	o.cluster.setWorkBudget(state)
 	o.endAlteration()
 	o.cluster.Checker.ObserveSnapshot(o.ID, state.GetHash())
@@ -174,7 +178,33 @@ func (o observer) ObserveProposal(data []byte) {
 	o.runEntryHook(o.cluster.Hooks.OnProposal, data)
 }
 
+type earlyEntry struct {
+	index uint64
+	data  []byte
+}
+
+func (o observer) ObserveEarlyEntry(index uint64, data []byte) {
+	o.earlyEntries.Push(earlyEntry{index, bytes.Clone(data)})
+}
+
+// ObserveEarlyCommit lets the checker test the follower's claim like that of any replica that applies an entry.
+func (o observer) ObserveEarlyCommit(index uint64) {
+	for o.earlyEntries.Len() > 0 && o.earlyEntries.Peek().index <= index {
+		committed := o.earlyEntries.Pop()
+		o.checkCommit(committed.index, committed.data)
+	}
+}
+
 func (o observer) ObserveEntry(index uint64, data []byte) {
+	if o.earlyEntries.Len() > 0 && o.earlyEntries.Peek().index == index {
+		o.earlyEntries.Pop()
+	}
+	o.checkCommit(index, data)
+	o.chargeApplyDuration(data)
+	o.alterStateBeforeEntry(data)
+}
+
+func (o observer) checkCommit(index uint64, data []byte) {
 	c := o.cluster
 	if c.options.LogOutput != nil && index > c.Checker.GetLastIndex(o.ID.Group) {
 		c.logDetail("commit", "node", o.ID, "index", index, "entry", describeEntry(data))
@@ -185,8 +215,6 @@ func (o observer) ObserveEntry(index uint64, data []byte) {
 		}
 		o.runEntryHook(c.Hooks.OnCommit, data)
 	}
-	o.chargeApplyDuration(data)
-	o.alterStateBeforeEntry(data)
 }
 
 func (o observer) ObserveApplied(index uint64) (onCommit func()) {

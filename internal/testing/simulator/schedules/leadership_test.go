@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -190,8 +191,18 @@ func TestFaultyFollowerDoesNotAddAttestationWait(t *testing.T) {
 			s.commitTransactions(0, 3)
 			inject(s, s.listPeers(s.WaitForLeader(0))[0])
 
-			// Only the first commit waits for the follower.
-			s.require(s.measureCommit(0) >= wait, "the leader does not wait for a replica that was in sync")
+			// Only the first commit that lacks the follower's attestation waits. It can attest for a while without its disk.
+			isFullyAttested := true
+			s.Hooks.OnProposal = func(_ *simulator.Node, entry *enginepb.Entry) {
+				for _, decision := range entry.Decisions {
+					isFullyAttested = decision.Attesters == 1<<platform.GroupSize-1
+				}
+			}
+			elapsed := s.measureCommit(0)
+			for ; isFullyAttested && name == "stalled disk"; elapsed = s.measureCommit(0) {
+				s.require(elapsed < wait/3, "a commit with all attestations takes %v", elapsed)
+			}
+			s.require(elapsed >= wait, "the leader does not wait for a replica that was in sync")
 			s.World.RunFor(2 * wait)
 			for i := range 100 {
 				elapsed := s.measureCommit(0)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
@@ -40,4 +42,22 @@ func TestSlowResponsiveFollowerDelaysOnlyTheFirstCommits(t *testing.T) {
 			s.require(delay > maxDelay, "a commit has waited only %v for a follower that is healthy again", delay)
 		})
 	}
+}
+
+func TestFollowerAttestsBeforeItsOwnLogHasTheEntry(t *testing.T) {
+	const logDelay = 15 * time.Millisecond
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		follower := s.listPeers(s.waitForSettledLeader())[0]
+		healthy := s.measureLatencies(func(int) {})
+		follower.SetLogDelay(logDelay)
+		s.Hooks.OnProposal = func(_ *simulator.Node, entry *enginepb.Entry) {
+			for _, decision := range entry.Decisions {
+				s.require(decision.Attesters == 1<<platform.GroupSize-1, "a decision has the attesters %05b, expected all", decision.Attesters)
+			}
+		}
+		delayed, median := s.measureLatencies(func(int) {}), len(healthy)/2
+		s.Hooks.OnProposal = nil
+		s.t.Logf("median %v, against %v without the delay", delayed[median], healthy[median])
+		s.require(delayed[median] < healthy[median]+logDelay/3, "one slow log raises the median latency from %v to %v", healthy[median], delayed[median])
+	})
 }
