@@ -59,7 +59,7 @@
 // The leader asks again for an undecided transaction after 1, 2 and then every 4 s. After three failures of one task that
 // succeed elsewhere, it hands over.
 //
-// Each entry names one of the nearest followers in turn, which replays the transactions that issue fetches in it and
+// Each entry names one of the fastest followers in turn, which replays the transactions that issue fetches in it and
 // reports a hash of each endpoint and body. The leader neither claims nor sends a request before a hash matches. Beyond
 // two round trips, it asks another follower after 10 ms if the first is silent, one more after 40 ms, and then every
 // replica every 200 ms. A new leader needs matches from two replicas for an inherited fetch, because it does not know

@@ -31,8 +31,8 @@ const (
 	fetchReplayInterval = 200 * time.Millisecond
 	// attesterPenalty is for how long other followers are preferred to one that was late or mismatched.
 	attesterPenalty = 2 * time.Second
-	// roundTripTolerance is the difference up to which two followers count as equally near.
-	roundTripTolerance = 2 * time.Millisecond
+	// delayTolerance is the difference in round trip plus average lag up to which two followers count as equally fast.
+	delayTolerance = 2 * time.Millisecond
 	// maxFetchReplayRequests applies to each queue in each tick.
 	maxFetchReplayRequests = 1024
 )
@@ -141,10 +141,11 @@ func (g *FetchGate[Job]) SelectAttester() uint32 {
 	return uint32(selected)
 }
 
-// findAttester returns the nearest healthy follower outside excluded among those with the shortest remaining penalty,
+// findAttester returns the fastest healthy follower outside excluded among those with the shortest remaining penalty,
 // if there is any. A follower that decisions do not await has the whole attesterPenalty.
 func (g *FetchGate[Job]) findAttester(excluded slotSet) (selected slotSet, roundTrip time.Duration) {
-	now, shortestPenalty, awaited := g.config.Loop.Now(), time.Duration(0), g.attesters.getAwaited()
+	now, awaited := g.config.Loop.Now(), g.attesters.getAwaited()
+	var shortestPenalty, shortestDelay time.Duration
 	for offset := range platform.GroupSize {
 		slot := (g.lastAttester + 1 + offset) % platform.GroupSize
 		member, penalty := g.config.DescribeMember(slot), max(0, g.penaltyEndTimes[slot]-now)
@@ -154,8 +155,9 @@ func (g *FetchGate[Job]) findAttester(excluded slotSet) (selected slotSet, round
 		if !awaited.containsSlot(slot) || member.IsRoundTripUnknown {
 			penalty = attesterPenalty
 		}
-		if selected == 0 || cmp.Or(penalty-shortestPenalty, member.RoundTrip+roundTripTolerance-roundTrip) < 0 {
-			selected, shortestPenalty, roundTrip = 1<<slot, penalty, member.RoundTrip
+		delay := member.RoundTrip + g.attesters.attesters[slot].averageLag
+		if selected == 0 || cmp.Or(penalty-shortestPenalty, delay+delayTolerance-shortestDelay) < 0 {
+			selected, shortestPenalty, shortestDelay, roundTrip = 1<<slot, penalty, delay, member.RoundTrip
 		}
 	}
 	return selected, roundTrip

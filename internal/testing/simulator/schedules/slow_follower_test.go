@@ -2,6 +2,7 @@ package schedules
 
 import (
 	"fmt"
+	"math/bits"
 	"testing"
 	"time"
 
@@ -59,5 +60,20 @@ func TestFollowerAttestsBeforeItsOwnLogHasTheEntry(t *testing.T) {
 		s.Hooks.OnProposal = nil
 		s.t.Logf("median %v, against %v without the delay", delayed[median], healthy[median])
 		s.require(delayed[median] < healthy[median]+logDelay/3, "one slow log raises the median latency from %v to %v", healthy[median], delayed[median])
+	})
+}
+
+func TestSlowFollowerIsNotSelectedToAttestFetches(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		follower := s.listPeers(s.waitForSettledLeader())[0]
+		follower.TaskDuration = 6 * time.Millisecond
+		s.measureLatencies(func(int) {})
+		var selectedSlots uint32
+		s.Hooks.OnProposal = func(_ *simulator.Node, entry *enginepb.Entry) { selectedSlots |= entry.FetchAttesters }
+		latencies := s.measureLatencies(func(int) {})
+		s.Hooks.OnProposal = nil
+		s.t.Logf("median %v, p90 %v", latencies[len(latencies)/2], latencies[len(latencies)*9/10])
+		s.require(selectedSlots&(1<<follower.ID.Slot) == 0 && bits.OnesCount32(selectedSlots) == platform.GroupSize-2,
+			"the slots %05b have attested fetches, expected all followers but %v", selectedSlots, follower.ID)
 	})
 }
