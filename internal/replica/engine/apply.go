@@ -104,7 +104,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// Wake-ups precede timers, so that an accepted message reaches a waiter before its timeout. Both have allowances and
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
 	// and each grant compares its time with the timeout.
-	s.runControl(int(entry.ControlAllowance))
+	s.runControl(int(entry.ControlAllowance), entry.DeferredDeadlines)
 	s.timers.FireArchivalTimers(entry.ArchiveCutTime)
 	s.advanceMoves(entry)
 	s.advanceUpgrade(entry)
@@ -223,11 +223,11 @@ func (s *State) runBacklog(allowance int) {
 }
 
 // runControl lets the tasks precede the timers, whose timeouts would otherwise follow them in the next entry.
-func (s *State) runControl(allowance int) {
+func (s *State) runControl(allowance int, deferredDeadlines []uint64) {
 	s.shared.RenewBudget()
 	s.tasks.RunTasks(tasks.Control, allowance, s.runTurn)
 	s.shared.UsedWork = min(s.shared.UsedWork, s.shared.WorkLimit-1) // Lasting tasks must not stop the timers.
-	s.timers.FireTimers(allowance)
+	s.timers.FireTimers(allowance, deferredDeadlines)
 }
 
 func (s *State) applyAcknowledgment(acknowledgment *enginepb.Acknowledgment) {

@@ -200,7 +200,7 @@ func (d *dispatcher) createEntryComponents(c DispatcherConfig, initial *initialS
 		Loop: d.stage, Propose: c.Log.Propose, Outputs: d.outputs, Clock: d.clock, State: d.state, Proposals: d.proposals,
 		Allowances: d.allowances, Configuration: d.configuration, Backups: d.backups, ArchiveEpochs: d.archiveEpochs,
 		AppendAcknowledgments: d.streams.AppendAcknowledgments, SelectFetchAttester: d.fetches.GetGate().SelectAttester,
-		DefersTimers: d.fetches.DefersTimers,
+		ListDeferredDeadlines: d.fetches.ListDeferredDeadlines,
 	})
 }
 

@@ -29,7 +29,7 @@ func (d *dispatcher) countActiveItems() int {
 
 func (d *dispatcher) beginWaitingWork() {
 	d.chunks.ProposeChunks()
-	d.allowances.UpdateDemand(d.state, d.fetches.DefersTimers())
+	d.allowances.UpdateDemand(d.state)
 	d.resumer.slots.SetDemand(d.resumer.scan != nil && d.fetches.GetGate().GetHeldCount() < d.scheduler.GetWindow())
 	d.fetchBacklog.SetLength(d.fetches.CountBacklog())
 	d.scheduler.SetDownstreamCounts(d.fetches.CountQueuedRequests(), d.congestion.GetQueuedMessageCount())

@@ -40,8 +40,8 @@ func viewFetch(t *engine.Transaction, operation *enginepb.PendingOperation) Fetc
 	return Fetch{
 		Transaction: viewTransaction(t), Endpoint: operation.Endpoint, Body: operation.Body, Digest: operation.Digest,
 		Operation: operation.Id, FetchID: operation.FetchId, KeyID: engine.GetKeyID(operation), IsClaimed: operation.Claimed,
-		HoldsUnusableReply: t.HoldsUnusableReply(operation),
-		IsReadOnly:         state.IsReadOnly, MayBeProcessed: state.MayBeProcessed, HasFailed: state.HasFailed,
+		HoldsUnusableReply: t.HoldsUnusableReply(operation), Deadline: t.GetDeadline(),
+		IsReadOnly: state.IsReadOnly, MayBeProcessed: state.MayBeProcessed, HasFailed: state.HasFailed,
 		WasIdempotent: state.WasIdempotent, IsHeld: state.Hold != nil, IsHeldByRestore: state.Hold.GetIsFromRestore(),
 		ClaimCount: state.ClaimCount, Claimant: state.Claimant, FirstSendTime: state.FirstSendTime, RetryTime: state.RetryTime,
 		UnverifiedReply: state.UnverifiedReply, DecodesReply: state.DecodesReply, KeyReplacementCount: state.KeyReplacementCount,

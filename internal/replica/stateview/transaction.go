@@ -88,6 +88,8 @@ type Fetch struct {
 	IsClaimed              bool
 	// HoldsUnusableReply is that of the engine.Transaction.
 	HoldsUnusableReply bool
+	// Deadline is the transaction's.
+	Deadline int64
 
 	// The remaining fields are those of the enginepb.FetchState. DecodesReply is immutable.
 	IsReadOnly, MayBeProcessed, HasFailed, WasIdempotent bool

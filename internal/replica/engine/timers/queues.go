@@ -121,9 +121,10 @@ func (s *State) FireArchivalTimers(cutTime int64) {
 	}
 }
 
-// FireTimers fires up to allowance due timers, within the budget.
-func (s *State) FireTimers(allowance int) {
-	s.UsedWork = 0
+// FireTimers fires up to allowance due timers, within the budget. deferredDeadlines is that of the enginepb.Entry.
+func (s *State) FireTimers(allowance int, deferredDeadlines []uint64) {
+	s.UsedWork, s.deferred = 0, deferredDeadlines
+	defer func() { s.deferred = nil }()
 	for ; allowance > 0 && s.HasWork() && s.GetMonotonicTimerDelay() <= 0; allowance-- {
 		s.fireMonotonicTimer()
 	}

@@ -7,6 +7,8 @@
 package timers
 
 import (
+	"slices"
+
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -25,6 +27,8 @@ type State struct {
 	postponed tables.Set[Timer]
 	// deadlines has that of each transaction that is not aborting. The home role derives it.
 	deadlines memory.Timeline
+	// deferred is the argument of FireTimers during that call.
+	deferred []uint64
 }
 
 // Config has what the role uses.
@@ -128,10 +132,15 @@ func (s *State) GetLastDeadline() uint64 { return s.deadlines.GetLast().Time }
 
 func (s *State) seekDeadlineTimer(minTime int64) (timer Timer, exists bool) {
 	event, exists := s.deadlines.Seek(memory.Event{Time: uint64(minTime)})
-	for exists && int64(event.Time) <= s.GetTimerTime() && s.isFrozen(event.Subject) {
+	for exists && int64(event.Time) <= s.GetTimerTime() && (s.isDeferred(event.Subject) || s.isFrozen(event.Subject)) {
 		event, exists = s.deadlines.Seek(memory.Event{Time: event.Time, Subject: event.Subject + 1})
 	}
 	return New(int64(event.Time), Deadline, 0, event.Subject), exists
+}
+
+func (s *State) isDeferred(number uint64) bool {
+	_, isListed := slices.BinarySearch(s.deferred, number)
+	return isListed
 }
 
 // ListTimers returns the timers of kind that are due by lastTime.

@@ -27,7 +27,7 @@
 // Each occupies a slot of max_concurrency until that answer, or the endpoint's timeout.
 //
 // A leader sends only under a lease that a majority renews: four round trips, from 0.75 to 1.5 s. Votes report the leases
-// that may remain. A new leader serves at once, but inherited fetches, and with them the timers, wait until those have
+// that may remain. A new leader serves at once, but inherited fetches, and the deadlines of their transactions, wait until those have
 // ended or their holders have responded. So do all outputs once an entry ends such a fetch or changes the endpoints
 // (leader/fetches/earlier_leases.go).
 //

@@ -14,12 +14,16 @@ package fetches
 //     entry up to a logged LeaderIndex has revoked. RevocationTracker finds the inherited entries that none covers.
 //
 // Inherited fetches are not sent, and their claims are not ended, until the lease is exclusive. A claim therefore outlasts
-// each write of its attempt. Timers wait with them, because under load a deadline would often end one. So the outputs of new
-// work are rarely delayed.
+// each write of its attempt. The deadlines of their transactions wait with them: under load one would often pass, and its
+// abort could not be reported earlier anyway. So the outputs of other work are rarely delayed, and no other timer is.
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // RevocationTracker sees every entry that a replica applies.
@@ -61,9 +65,36 @@ func (f *Scheduler) AwaitEarlierLeases() {
 	}
 }
 
-// DefersTimers reports whether inherited fetches wait for an earlier lease.
-func (f *Scheduler) DefersTimers() bool {
-	return !f.Lease.IsExclusive() && (f.deferredJobs.Len() > 0 || f.GetClaimantSlots() != 0)
+// maxDeferredDeadlines bounds the size and the work of an entry.
+const maxDeferredDeadlines = 256
+
+type inheritedDeadline struct {
+	time        int64
+	transaction uint64
+}
+
+// deferDeadline keeps the earliest deadlines of the transactions with inherited fetches.
+func (f *Scheduler) deferDeadline(fetch *stateview.Fetch) {
+	deadline := inheritedDeadline{fetch.Deadline, fetch.Transaction.Number}
+	index, exists := slices.BinarySearchFunc(f.deferredDeadlines, deadline, func(a, b inheritedDeadline) int {
+		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.transaction, b.transaction))
+	})
+	if !exists && !f.Lease.IsExclusive() {
+		f.deferredDeadlines = slices.Insert(f.deferredDeadlines, index, deadline)
+		f.deferredDeadlines = f.deferredDeadlines[:min(len(f.deferredDeadlines), maxDeferredDeadlines)]
+	}
+}
+
+// ListDeferredDeadlines returns Entry.DeferredDeadlines.
+func (f *Scheduler) ListDeferredDeadlines() (transactions []uint64) {
+	if f.Lease.IsExclusive() {
+		return nil
+	}
+	for _, deadline := range f.deferredDeadlines {
+		transactions = append(transactions, deadline.transaction)
+	}
+	slices.Sort(transactions)
+	return transactions
 }
 
 // resumeAfterEarlierLeases reports whether the lease is exclusive, and then starts what has waited for that.

@@ -82,7 +82,8 @@ type Scheduler struct {
 	inherited [platform.GroupSize]inheritedClaims
 	held      heldRequests
 	// deferredJobs are inherited and unclaimed, and wait until the lease is exclusive.
-	deferredJobs fifo.Queue[*Job]
+	deferredJobs      fifo.Queue[*Job]
+	deferredDeadlines []inheritedDeadline
 	// resolutionStatuses are those of the last applied entry.
 	resolutionStatuses []engine.ResolutionStatus
 	// uncheckedCalls wait for the checks of their replies.
@@ -292,6 +293,7 @@ func (f *Scheduler) takeOverFetch(fetch *stateview.Fetch) {
 	job := f.addJob(fetch)
 	job.isInherited = true
 	f.takeOverRetry(job)
+	f.deferDeadline(fetch)
 	if job.IsClaimed {
 		job.needsAttestation = true
 		f.inheritClaim(job)

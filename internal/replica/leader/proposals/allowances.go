@@ -32,8 +32,8 @@ func NewAllowances(s *scheduler.Scheduler) *Allowances {
 }
 
 // UpdateDemand precedes each Dispatch. It asks for slots for the work that the last entry has left.
-func (a *Allowances) UpdateDemand(state *stateview.Summary, defersTimers bool) {
-	a.timers.SetDemand(!defersTimers && state.HasDueTimer(state.Time, 0))
+func (a *Allowances) UpdateDemand(state *stateview.Summary) {
+	a.timers.SetDemand(state.HasDueTimer(state.Time, 0))
 	a.wakeUps.SetDemand(state.HasBacklog)
 }
 

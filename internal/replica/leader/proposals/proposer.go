@@ -23,7 +23,6 @@ const (
 // ProposerConfig holds the dependencies of a Proposer.
 type ProposerConfig struct {
 	Loop          platform.Loop
-	DefersTimers  func() bool
 	Propose       func(data []byte, notifiedSlots uint32, onCommit func(index uint64)) error
 	Outputs       *attestation.OutputGate
 	Clock         *groupclock.Clock
@@ -35,6 +34,7 @@ type ProposerConfig struct {
 	ArchiveEpochs *ArchiveEpochs
 
 	SelectFetchAttester   func() uint32
+	ListDeferredDeadlines func() []uint64
 	AppendAcknowledgments func([]*enginepb.Acknowledgment) []*enginepb.Acknowledgment
 }
 
@@ -84,7 +84,7 @@ func (p *Proposer) requestTimerEntry() {
 
 // hasDueTimer reports whether an entry that is proposed now would fire a timer.
 func (p *Proposer) hasDueTimer() bool {
-	return !p.DefersTimers() && p.State.HasDueTimer(p.Clock.GetTime(), p.getElapsedTime(p.Loop.Now()))
+	return p.State.HasDueTimer(p.Clock.GetTime(), p.getElapsedTime(p.Loop.Now()))
 }
 
 // getElapsedTime returns Entry.ElapsedTime for an entry that is proposed at now. The intervals of successive leaders
@@ -137,9 +137,7 @@ func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	p.ArchiveEpochs.fillEntry(entry, commandCount)
 	entry.FetchAttesters = p.SelectFetchAttester()
 	p.Configuration.fillEntry(entry)
-	if p.DefersTimers() {
-		entry.ControlAllowance = 0
-	}
+	entry.DeferredDeadlines = p.ListDeferredDeadlines()
 	entry.Acknowledgments = p.AppendAcknowledgments(entry.Acknowledgments)
 	entry.RandomSeed = entry.RandomSeed[:0]
 	for len(entry.RandomSeed) < 32 {

@@ -235,8 +235,8 @@ func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
 
 func (c *Checker) checkDeadlines(g *groupLog, entry *enginepb.Entry) {
 	g.openTransactions = slices.DeleteFunc(g.openTransactions, func(t *transaction) bool { return t.outcome != nil })
-	awaitsLease := entry.ControlAllowance == 0 && g.lastProposal.trueTime-g.termStartTime <= maxLeaseWait.Microseconds()
-	if awaitsLease || c.config.HasExhaustedWorkBudget(g.state) {
+	mayAwaitLease := g.lastProposal.trueTime-g.termStartTime <= maxLeaseWait.Microseconds()
+	if c.config.HasExhaustedWorkBudget(g.state) {
 		return
 	}
 	for _, t := range g.openTransactions {
@@ -244,7 +244,9 @@ func (c *Checker) checkDeadlines(g *groupLog, entry *enginepb.Entry) {
 		if overdueTime < 0 {
 			continue
 		}
-		if stored := t.findOpen(g.state); stored.Phase == enginepb.Phase_PHASE_ABORTING || t.mayExceedDeadline(stored) || g.state.IsIDFrozen(t.id) {
+		stored := t.findOpen(g.state)
+		awaitsLease := mayAwaitLease && slices.Contains(entry.DeferredDeadlines, stored.Number) && slices.ContainsFunc(stored.Pending, engine.IsFetch)
+		if awaitsLease || stored.Phase == enginepb.Phase_PHASE_ABORTING || t.mayExceedDeadline(stored) || g.state.IsIDFrozen(t.id) {
 			continue
 		}
 		t.overdueEntryCount++

@@ -56,6 +56,31 @@ func TestNewWorkCommitsBeforeTheLeaseOfACrashedLeaderEnds(t *testing.T) {
 	}
 }
 
+func TestInheritedFetchDelaysNoOtherTimer(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		const deadline, maxDelay = 300 * time.Millisecond, 150 * time.Millisecond
+		leader, fetch := s.waitForSettledLeader(), script.Instruction{Kind: script.KindFetch, Key: script.ReadOnlyEndpoint}
+		s.FetchFaults.ReplyDelay = time.Second
+		// The deadline of the transaction with the fetch comes first.
+		fetching, waiting := newStart(s.newName("fetching", 0), deadline-50*time.Millisecond, fetch), newStart(s.newName("waiting", 0), deadline, newReceive("key"))
+		startTime := s.World.Now()
+		s.waitForResults(s.submitOnce(leader, &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{fetching, waiting}}))
+		s.World.RunFor(50 * time.Millisecond)
+		s.FetchFaults.ReplyDelay = 0
+		stopNodes(leader)
+		successor, isAborted := s.WaitForLeader(0), false
+		for !isAborted && s.World.Now()-startTime < time.Minute {
+			s.pollStatus(successor, waiting.Id, func(status reprisev1.TransactionStatus) {
+				isAborted = isAborted || status == reprisev1.TransactionStatus_TRANSACTION_STATUS_ABORTED
+			})
+		}
+		delay := s.World.Now() - startTime - deadline
+		s.t.Logf("the abort is reported %v after the deadline", delay)
+		s.require(delay <= maxDelay, "the abort is reported %v after the deadline, expected at most %v", delay, maxDelay)
+		s.requireOutcome(fetching.Id, abortcode.Deadline)
+	})
+}
+
 func TestNoOutputRevealsARevocationWhileAnEarlierLeaderCanSend(t *testing.T) {
 	revocations := map[string]func(s *scenario, leader *simulator.Node, id string) (expectedCode string){
 		"reply to the successor": func(s *scenario, leader *simulator.Node, _ string) string {
