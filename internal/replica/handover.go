@@ -183,7 +183,7 @@ func (h *handoverPolicy) offerLeadership(own machineDelays, peers []peerDelays) 
 type peerDelays struct {
 	slot int
 	machineDelays
-	// gain is processorDelay.estimateGain. isBetter is set for a faster disk or network, or the preferred zone.
+	// gain is processorDelay.estimateGain, less what a slower disk would add. isBetter is set for a faster disk or network, or the preferred zone.
 	gain     time.Duration
 	isBetter bool
 }
@@ -198,7 +198,8 @@ func (h *handoverPolicy) listCandidates(own machineDelays) (peers []peerDelays) 
 		// A slow network outweighs the other delays, because a leader without a lease sends no request at all.
 		if delays := newMachineDelays(status); own.hasSlowerNetwork(delays) || !delays.isSlower(own) {
 			isBetter := own.hasSlowerNetwork(delays) || own.hasSlowerDisk(delays) || status.IsPreferredLeader && !h.isPreferred
-			peers = append(peers, peerDelays{slot, delays, own.estimateGain(delays.processorDelay), isBetter})
+			gain := own.estimateGain(delays.processorDelay) - max(0, delays.shortestWriteDuration-own.latestWriteDuration)
+			peers = append(peers, peerDelays{slot, delays, gain, isBetter})
 		}
 	}
 	slices.SortStableFunc(peers, func(a, b peerDelays) int { return cmp.Compare(b.gain, a.gain) })

@@ -73,6 +73,22 @@ func TestLeaderLeavesASlowProcessorQuickly(t *testing.T) {
 	}
 }
 
+func TestLeaderWithASlowProcessorPrefersAPeerWithAFastDisk(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		leader := s.waitForSettledLeader()
+		followers := s.listPeers(leader)
+		setStealPercent(0, followers...)
+		setStealPercent(5, followers[3])
+		for _, follower := range followers[:3] {
+			follower.SetLogDelay(15 * time.Millisecond)
+		}
+		s.World.RunFor(5 * time.Second)
+		setStealPercent(55, leader)
+		successor := s.waitForSuccessor(leader)
+		s.require(successor == followers[3], "node %v leads, expected %v, which has the only fast disk", successor.ID, followers[3].ID)
+	})
+}
+
 func TestLeaderStaysAfterSinglePausesAndStallsOfAllNodes(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		leader := s.waitForSettledLeader()
