@@ -113,6 +113,10 @@ func (c *Client) GetShortestRoundTrip() time.Duration { return c.view.shortestRo
 // GetWakeDelay returns the mean time by which the timers of the last second were late, or zero until it is measured.
 func (c *Client) GetWakeDelay() time.Duration { return c.view.wakeDelay }
 
+// IsSendingSnapshot reports whether a follower was fetching or loading this leader's snapshot at the last tick. A change of
+// leader makes it begin again.
+func (c *Client) IsSendingSnapshot() bool { return c.view.isSendingSnapshot }
+
 // StepDown transfers leadership, if this node has it, to the most suitable peer. The node then behaves
 // for a few seconds as if Application.CanLead returned false. ChangeRole reports the result.
 func (c *Client) StepDown() { c.requestTransfer(c.node.stepDown) }

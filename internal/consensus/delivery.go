@@ -40,7 +40,8 @@ type nodeView struct {
 type tickSample struct {
 	shortestWrite, latestWrite, shortestRoundTrip, wakeDelay time.Duration
 	// successorSlots has the bit 1<<slot for each peer to which the node would offer its leadership.
-	successorSlots uint8
+	successorSlots    uint8
+	isSendingSnapshot bool
 }
 
 // delivery is what the Node passes to the Client after one batch of the log stage. The view takes effect at once.
@@ -79,6 +80,7 @@ func (n *Node) takeTickSample() {
 	sample.shortestWrite, sample.latestWrite = n.getWriteDurations()
 	sample.shortestRoundTrip = slices.Min(n.lease.roundTrips[:])
 	sample.wakeDelay, sample.successorSlots = n.wakes.getDelay(), n.getSuccessorSlots()
+	sample.isSendingSnapshot = len(n.snapshots.outgoing) > 0
 }
 
 // deliverCallback makes the Client call run on the state stage, after it has applied the entries up to n.applied.

@@ -89,6 +89,7 @@ type handoverPolicy struct {
 type handoverConsensus interface {
 	GetWriteDurations() (shortest, latest time.Duration)
 	GetWakeDelay() time.Duration
+	IsSendingSnapshot() bool
 	OfferLeadership(slot int) bool
 }
 
@@ -145,7 +146,7 @@ func (h *handoverPolicy) handleTick() {
 	case h.lastOfferTime > h.leadership.electedTime && now-h.lastOfferTime < minOfferInterval:
 	case now-h.lastAdequateTime >= minSlowerPeriod && now-h.leadership.electedTime >= minOfferInterval:
 		h.offerLeadership(own, better)
-	case h.missedGain >= handoverCost:
+	case h.missedGain >= handoverCost && !h.consensus.IsSendingSnapshot():
 		faster := slices.DeleteFunc(candidates, func(peer peerDelays) bool { return peer.gain <= 0 })
 		// Steal time that begins with the term may be a quota.
 		mayBeOwnLoad := own.getStealDelay() <= minProcessorGain || now-h.leadership.electedTime < minOfferInterval

@@ -3,6 +3,7 @@ package schedules
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,6 +87,26 @@ func TestLeaderWithASlowProcessorPrefersAPeerWithAFastDisk(t *testing.T) {
 		setStealPercent(55, leader)
 		successor := s.waitForSuccessor(leader)
 		s.require(successor == followers[3], "node %v leads, expected %v, which has the only fast disk", successor.ID, followers[3].ID)
+	})
+}
+
+// A new leader would make the follower begin again, so a large snapshot might never arrive.
+func TestLeaderWithStealTimeFinishesSendingItsSnapshot(t *testing.T) {
+	runSchedule(t, "", rareSnapshots, func(s *scenario) {
+		leader := s.waitForSettledLeader()
+		follower := s.listPeers(leader)[0]
+		setStealPercent(0, s.GetGroup(0)...)
+		s.writeSnapshots(leader)
+		s.writeSnapshots(leader)
+		follower.WipeDisk()
+		isReceiving := func() bool { return strings.Contains(follower.GetStatus().Reason, "receiving a snapshot") }
+		s.runUntil("the download has begun", isReceiving)
+		follower.SetDiskDelay(200 * time.Millisecond)
+		setStealPercent(55, leader)
+		s.World.RunFor(1500 * time.Millisecond)
+		s.require(isReceiving() && s.FindLeader(0) == leader, "the download has ended, or node %v has handed over", leader.ID)
+		follower.SetDiskDelay(0)
+		s.waitForSuccessor(leader)
 	})
 }
 
