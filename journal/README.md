@@ -574,3 +574,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [`Cancel` overtook a publication on a topic that had just moved](cancel-overtakes-moved-topic.md)
 - [A successful migration missed a chain of follow-ups, and transactions that moved](migration-misses-chain-and-move.md)
 - [Two costly stages made an abort compensate the one that had committed](look-ahead-shares-cpu-limit.md)
+- [Inherited fetches delayed all timers](inherited-fetches-delayed-all-timers.md)
