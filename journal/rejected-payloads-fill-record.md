@@ -46,6 +46,20 @@ and the same operations wait again. Deployed executables need no change: a repla
 | A cursor instead of the owner's hold for channels | An abort returns a message to an earlier position, which a cursor would skip. Topics have a cursor; holds of vanished messages are dropped. |
 
 **Cost.** The worker's cached execution has seen the rejected message, so the next step replays the whole record. A wait still searches past every buffered message that it has rejected.
-Branches that together get more than the spare 1 MiB before one step still exceed the limit.
 
 **Tests.** `TestRejectionsDoNotFillANearlyFullRecord`, `TestRejectionsOnSeveralKeysKeepTheWait`.
+
+## Many branches
+
+Branches that together got more than the spare 1 MiB before one step still aborted, as with 50 messages of 60 kB. A message beyond 2 MiB is now postponed: it returns to its owner, and the record gets an empty choice behind a marker.
+Every SDK of worker protocol 2 skips that and waits again. The next step removes both like a rejection. Other answers may take the record to 4 MiB until that step.
+
+| Option | Assessment |
+|---|---|
+| Keep the answers in a queue of the home | A publication is copied for each branch, so the memory has no useful bound. |
+| Ask the owner to send the payload again | It needs a new message, pinned copies of publications, and rules for moves. |
+| An empty choice that the program rejects by itself | No payload is invalid for every type. |
+
+**Cost.** Such a message is sent again after each step, so the traffic is quadratic in the excess. It counts as returned: another receiver can take it, or it can expire, before the wait is repeated. Protocol 1 still aborts.
+
+**Tests.** `TestMessagesOfALaterReleaseDoNotOverflowTheRecordOfManyBranches` (real processes), `TestInvalidMessagesOfManyBranchesDoNotOverflowTheRecord`.

@@ -182,3 +182,46 @@ func TestRejectionsOnSeveralKeysKeepTheWait(t *testing.T) {
 		t.Errorf("the transaction ends after %v, expected 2h1m", elapsed)
 	}
 }
+
+// Each of 80 branches finds a large invalid message, and a valid one behind it or, in the last branches, instead of it.
+func TestInvalidMessagesOfManyBranchesDoNotOverflowTheRecord(t *testing.T) {
+	const branchCount, invalidCount = 80, 70
+	textNews, numberedNews := reprise.NewTopic[string]("retyped-news"), reprise.NewTopic[int]("retyped-news")
+	for _, hasOtherAnswers := range []bool{false, true} {
+		c := reprisetest.New(t, reprise.NewProgram("send", func(tx *reprise.Tx, index int) (any, error) {
+			key, text := fmt.Sprint(index), strings.Repeat("x", 64000)
+			if index < invalidCount && index%2 == 0 {
+				textDocuments.Key(key).Send(tx, text)
+			} else if index < invalidCount {
+				textNews.Key(key).Publish(tx, text)
+			}
+			if index%2 == 0 {
+				numberedDocuments.Key(key).Send(tx, index)
+			} else {
+				numberedNews.Key(key).Publish(tx, index)
+			}
+			return nil, nil
+		}), reprise.NewProgram("sum", func(tx *reprise.Tx, _ any) (sum int, _ error) {
+			for index := range branchCount {
+				tx.Go(func() error {
+					var message reprise.Message[int]
+					key := fmt.Sprint(index)
+					tx.Select(numberedDocuments.Key(key).Into(&message), numberedNews.Key(key).Into(&message), reprise.After(time.Hour))
+					sum += message.Value
+					return nil
+				})
+			}
+			for count := 0; hasOtherAnswers && count < 10; count++ {
+				tx.Go(func() error { tx.Now(); return nil })
+				tx.Now()
+			}
+			err := tx.Wait()
+			return sum, err
+		}))
+		c.SetReplayCount(1)
+		for index := range branchCount {
+			c.Start(fmt.Sprint("send-", index), "send", index).RequireCommit(nil)
+		}
+		c.Start("x", "sum", nil).RequireCommit(branchCount * (branchCount - 1) / 2)
+	}
+}

@@ -16,7 +16,7 @@ func TestInvalidMessageIsKeptAndDescribed(t *testing.T) {
 	t.Parallel()
 	const reason = "the currency USD is unknown"
 	h := startOrderingCluster(t, getNodeExecutable(), buildOrderingProgram(t))
-	laterRelease := newSharedBuild("ordering-usd", "./testdata/ordering", "-X main.currencies=EUR,USD")(t)
+	laterRelease := buildLaterOrderingProgram(t)
 	keys := []string{h.findName("key", 0), h.findName("key", 1)}
 	var receivers []client.StartRequest
 	for _, key := range keys {

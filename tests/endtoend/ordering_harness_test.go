@@ -24,8 +24,9 @@ const (
 )
 
 var (
-	buildOrderingProgram = newSharedBuild("ordering", "./testdata/ordering", "")
-	buildBackdatedNode   = newSharedBuild("reprise-backdated", "../../cmd/reprise", backdatingFlag)
+	buildOrderingProgram      = newSharedBuild("ordering", "./testdata/ordering", "")
+	buildLaterOrderingProgram = newSharedBuild("ordering-usd", "./testdata/ordering", "-X main.currencies=EUR,USD")
+	buildBackdatedNode        = newSharedBuild("reprise-backdated", "../../cmd/reprise", backdatingFlag)
 )
 
 // newSharedBuild returns a function that builds a package on its first call, and returns the executable's path.

@@ -216,6 +216,10 @@ func (s *State) HandleAnswer(source int, number uint64, choice *programpb.Choice
 		s.handleTimeout(t, pending, source)
 		return
 	}
+	if s.mustPostponeMessage(t, pending, choice) {
+		s.postponeMessage(t, pending, choice.CaseIndex)
+		return
+	}
 	isFirstChoice := !t.Runnable && t.Phase == phaseRunning
 	s.sendReleases(t, pending.Id, pending.Groups, source)
 	s.recordChoice(t, pending, choice)

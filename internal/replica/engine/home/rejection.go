@@ -6,6 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
@@ -20,20 +21,48 @@ import (
 // same operation waits again: a replay of the shorter record is exactly the step without the rejection. Only if another
 // choice has followed does the message stay, with a marker, because the later operations have other IDs without it.
 //
+// The messages of many branches may not fit into the record before that step. Such a message is postponed: it returns to its
+// owner, and the record gets an empty choice behind a marker. The program skips that like a rejected message, and waits again.
+//
 // Each new attempt of an operation has its own request ID, so no late answer to an earlier attempt matches it. Pending
 // operations, holds and messages between groups have request IDs. Records and steps have operation IDs.
 
 // maxRecentRejections bounds Transaction.recent_rejections.
 const maxRecentRejections = 16
 
-// maxUncheckedRecordBytes limits a record until the next step has told which of its messages are rejected.
-const maxUncheckedRecordBytes = 2 * limits.MaxRecordBytes
+const (
+	// maxMessageRecordBytes is the size up to which a record takes messages that the next step may reject.
+	maxMessageRecordBytes = 2 * limits.MaxRecordBytes
+	// maxUncheckedRecordBytes adds room for the other answers of a valid record, and for postponing MaxOperations messages.
+	maxUncheckedRecordBytes = maxMessageRecordBytes + 2*limits.MaxRecordBytes
+)
+
+// postponedDetail is the Choice.detail of a postponed message.
+const postponedDetail = "postponed"
 
 // mayDeferRecordLimit reports whether choice, of byteCount bytes, may take the record of t beyond MaxRecordBytes until
 // the next step. That step may reject it, or a message that was recorded since the last one.
 func (s *State) mayDeferRecordLimit(t *Transaction, choice *programpb.Choice, byteCount int) bool {
 	isMessage := choice.Kind == progress.OperationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK
 	return (isMessage || t.Runnable) && len(t.Record)+byteCount <= maxUncheckedRecordBytes
+}
+
+// mustPostponeMessage reports whether the answer choice to pending is a message for which the record of t has no room yet. Worker
+// protocol 1 has no markers.
+func (s *State) mustPostponeMessage(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) bool {
+	return len(t.Record) > limits.MaxRecordBytes && t.Runnable && pending.Kind == progress.OperationSelect &&
+		choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && len(t.Record)+choice.SizeVT() > maxMessageRecordBytes &&
+		s.catalog.GetDeployment(t.Deployment).GetManifest().GetProtocolVersion() > 1
+}
+
+// postponeMessage answers pending without the message of its case caseIndex. The marker comes first, so that no prefix of the
+// record lacks it. The choice has no sequence, so the program stays before a publication.
+func (s *State) postponeMessage(t *Transaction, pending *enginepb.PendingOperation, caseIndex uint32) {
+	t.forgetEarlyMessage(pending.Id)
+	s.sendReleases(t, pending.Id, pending.Groups, NoGroup)
+	marker := &programpb.Rejection{Operation: progress.GetOperationID(pending.Id), Reason: "the record is full until the next step"}
+	s.appendToRecord(t, progress.AppendChoice(nil, &programpb.Choice{Rejection: marker}))
+	s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, CaseIndex: caseIndex, Detail: postponedDetail})
 }
 
 // rejectMessages handles the rejections of step, and gives step request IDs. It fails t if the record exceeds
@@ -92,13 +121,18 @@ func (m requestIDMap) translateStep(step *progress.Step) {
 func (s *State) sendRejections(t *Transaction, rejections []*programpb.Rejection, requestIDs requestIDMap) {
 	for _, rejection := range rejections {
 		id := requestIDs.getRequestID(rejection.Operation)
-		if id != rejection.Operation {
-			t.RejectedOperations = slices.DeleteFunc(t.RejectedOperations, func(earlier uint32) bool { return earlier == id-progress.AttemptStride })
-		}
-		t.RejectedOperations = append(t.RejectedOperations, id)
+		t.addRejectedOperation(id)
 		t.forgetEarlyMessage(id)
 		s.sendReject(t, id)
 	}
+}
+
+// addRejectedOperation replaces the previous attempt of the operation by requestID.
+func (t *Transaction) addRejectedOperation(requestID uint32) {
+	if requestID != progress.GetOperationID(requestID) {
+		t.RejectedOperations = slices.DeleteFunc(t.RejectedOperations, func(earlier uint32) bool { return earlier == requestID-progress.AttemptStride })
+	}
+	t.RejectedOperations = append(t.RejectedOperations, requestID)
 }
 
 func (s *State) sendReject(t *Transaction, requestID uint32) {
@@ -111,7 +145,7 @@ func (s *State) sendReject(t *Transaction, requestID uint32) {
 	}
 }
 
-// retractMessages removes the rejected messages that end the record, and turns the operations that continue their
+// retractMessages removes the rejected and postponed messages that end the record, and turns the operations that continue their
 // waits into new attempts. It returns the other rejections.
 func (t *Transaction) retractMessages(step *progress.Step, rejections []*programpb.Rejection) []*programpb.Rejection {
 	var offsets []int
@@ -123,18 +157,25 @@ func (t *Transaction) retractMessages(step *progress.Step, rejections []*program
 		var last programpb.Record
 		tables.DecodeMessage(t.Record[offset:], &last)
 		choice, rejectedID := last.Choices[0], issued.ContinuedOperation-1
-		if choice.Kind != progress.OperationSelect || choice.Operation != rejection.Operation ||
-			progress.GetOperationID(rejectedID) != rejection.Operation || rejectedID >= progress.AllRejections-progress.AttemptStride {
+		isPostponed := choice.Detail == postponedDetail
+		if choice.Kind != progress.OperationSelect || !isPostponed && choice.Operation != rejection.Operation ||
+			progress.GetOperationID(rejectedID) != choice.Operation || rejectedID >= progress.AllRejections-progress.AttemptStride {
 			break
 		}
 		issued.ID, issued.Digest = rejectedID+progress.AttemptStride, choice.Digest
-		t.skipPublication(issued, choice)
-		t.RecentRejections = append(t.RecentRejections[max(len(t.RecentRejections)-maxRecentRejections+1, 0):], &programpb.Choice{
-			Rejection: rejection, MessageId: strings.Clone(choice.MessageId), Sender: strings.Clone(choice.Sender),
-		})
+		if isPostponed {
+			t.addRejectedOperation(rejectedID)
+			offsets = offsets[:len(offsets)-1]
+			offset = offsets[len(offsets)-1] // That of its marker.
+		} else {
+			t.skipPublication(issued, choice)
+			t.RecentRejections = append(t.RecentRejections[max(len(t.RecentRejections)-maxRecentRejections+1, 0):], &programpb.Choice{
+				Rejection: rejection, MessageId: strings.Clone(choice.MessageId), Sender: strings.Clone(choice.Sender),
+			})
+			rejections = rejections[:len(rejections)-1]
+		}
 		// The next choice must not overwrite bytes that a task may still refer to.
-		t.Record, t.recordBuffer = t.Record[:offset:offset], nil
-		rejections, offsets = rejections[:len(rejections)-1], offsets[:len(offsets)-1]
+		t.Record, t.recordBuffer, offsets = t.Record[:offset:offset], nil, offsets[:len(offsets)-1]
 	}
 	return rejections
 }

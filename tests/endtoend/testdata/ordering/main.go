@@ -60,6 +60,19 @@ func lockSlots(tx *reprise.Tx, waits waitSequence) (string, error) {
 	return "locked", nil
 }
 
+// gatherProofs is receiveProofs with one branch for each key.
+func gatherProofs(tx *reprise.Tx, waits waitSequence) (string, error) {
+	senders := make([]string, len(waits.Keys))
+	for index, key := range waits.Keys {
+		tx.Go(func() (err error) {
+			senders[index], err = receiveProofs(tx, waitSequence{Keys: []string{key}, Timeout: waits.Timeout})
+			return err
+		})
+	}
+	err := tx.Wait()
+	return strings.Join(senders, ","), err
+}
+
 func main() {
-	reprise.Serve(reprise.NewProgram("receive", receiveProofs), reprise.NewProgram("lock", lockSlots))
+	reprise.Serve(reprise.NewProgram("receive", receiveProofs), reprise.NewProgram("gather", gatherProofs), reprise.NewProgram("lock", lockSlots))
 }
