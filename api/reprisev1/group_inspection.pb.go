@@ -318,7 +318,7 @@ type ScanPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A scan returns transactions in ascending order of this: the deadline, or the negated end time.
 	Order int64 `protobuf:"zigzag64,1,opt,name=order,proto3" json:"order,omitempty"`
-	// Open transactions: the next timer and the bounds of the scan. Finished ones: a block and an outcome in it.
+	// Open transactions: the next timer and the bounds of the scan. Finished ones: positions in the history.
 	Coordinates   []uint64 `protobuf:"varint,2,rep,packed,name=coordinates,proto3" json:"coordinates,omitempty"`
 	Complete      bool     `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -449,10 +449,12 @@ type ScanTransactionsResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transactions []*TransactionSummary  `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// The position of each transaction, and one more for the rest of the scan.
-	Positions     []*ScanPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
-	ScannedCount  uint64          `protobuf:"varint,3,opt,name=scanned_count,json=scannedCount,proto3" json:"scanned_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Positions    []*ScanPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	ScannedCount uint64          `protobuf:"varint,3,opt,name=scanned_count,json=scannedCount,proto3" json:"scanned_count,omitempty"`
+	// The groups that may have committed a parent whose children the scan lacks.
+	SilentParentGroups []uint32 `protobuf:"varint,4,rep,packed,name=silent_parent_groups,json=silentParentGroups,proto3" json:"silent_parent_groups,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ScanTransactionsResponse) Reset() {
@@ -504,6 +506,13 @@ func (x *ScanTransactionsResponse) GetScannedCount() uint64 {
 		return x.ScannedCount
 	}
 	return 0
+}
+
+func (x *ScanTransactionsResponse) GetSilentParentGroups() []uint32 {
+	if x != nil {
+		return x.SilentParentGroups
+	}
+	return nil
 }
 
 // TransactionListCursor is the content of the cursor of ListTransactions.
@@ -948,11 +957,12 @@ const file_reprise_v1_group_inspection_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x1d.reprise.v1.TransactionFilterR\x06filter\x12\x1a\n" +
 	"\bfinished\x18\x02 \x01(\bR\bfinished\x124\n" +
 	"\bposition\x18\x03 \x01(\v2\x18.reprise.v1.ScanPositionR\bposition\x12\x1b\n" +
-	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\"\xbb\x01\n" +
+	"\tmax_count\x18\x04 \x01(\rR\bmaxCount\"\xed\x01\n" +
 	"\x18ScanTransactionsResponse\x12B\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1e.reprise.v1.TransactionSummaryR\ftransactions\x126\n" +
 	"\tpositions\x18\x02 \x03(\v2\x18.reprise.v1.ScanPositionR\tpositions\x12#\n" +
-	"\rscanned_count\x18\x03 \x01(\x04R\fscannedCount\"\xd5\x01\n" +
+	"\rscanned_count\x18\x03 \x01(\x04R\fscannedCount\x120\n" +
+	"\x14silent_parent_groups\x18\x04 \x03(\rR\x12silentParentGroups\"\xd5\x01\n" +
 	"\x15TransactionListCursor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vfilter_hash\x18\x02 \x01(\x04R\n" +

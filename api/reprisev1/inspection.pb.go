@@ -1888,6 +1888,7 @@ type ListTransactionsResponse struct {
 	// The transactions that this call examined.
 	ScannedCount uint64 `protobuf:"varint,3,opt,name=scanned_count,json=scannedCount,proto3" json:"scanned_count,omitempty"`
 	// The groups that did not answer this call. This page and the later ones omit their transactions.
+	// A group that has only not answered another group may have started children there, which the list omits.
 	UnreachableGroups []*UnreachableGroup `protobuf:"bytes,4,rep,name=unreachable_groups,json=unreachableGroups,proto3" json:"unreachable_groups,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

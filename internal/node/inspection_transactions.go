@@ -125,8 +125,10 @@ func (s groupInspectionService) ScanTransactions(
 	if err := validation.CheckTransactionFilter(request.Filter, request.MaxCount, len(s.node.router.GetTopology().Groups)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
+	var silentGroups []int
+	var err error
 	if !request.Finished && len(request.Position.GetCoordinates()) == 0 && groupview.MayMatchNewTransaction(request.Filter, time.Now()) {
-		if _, err := callInspector(ctx, s.node, true, (*replica.Inspector).AwaitCommittedChildren); err != nil {
+		if silentGroups, err = callInspector(ctx, s.node, true, (*replica.Inspector).AwaitCommittedChildren); err != nil {
 			return nil, server.EncodeError(err)
 		}
 	}
@@ -139,14 +141,23 @@ func (s groupInspectionService) ScanTransactions(
 	if scanErr != nil {
 		return nil, rpc.EncodeError(scanErr)
 	}
+	readBlocks := func(lastSequence uint64, needsAudits func(*historypb.Block) bool) ([]*historypb.Block, error) {
+		return callInspector(ctx, s.node, false, func(i *replica.Inspector, done callback[[]*historypb.Block]) {
+			i.ReadBlocksBackward(lastSequence, needsAudits, done)
+		})
+	}
 	for startTime, itemCount := time.Now(), firstSliceItems; ; itemCount = min(2*itemCount, maxSliceItems) {
 		if request.Finished {
-			err = s.scanFinished(ctx, scan)
+			err = scan.AddFinished(readBlocks)
 		} else {
 			err = s.scanOpen(ctx, scan, itemCount)
 		}
 		if err != nil || scan.IsDone() || time.Since(startTime) >= scanDuration {
-			return server.EncodeResult(scan.Finish(), err)
+			response := scan.Finish()
+			for _, group := range silentGroups {
+				response.SilentParentGroups = append(response.SilentParentGroups, uint32(group))
+			}
+			return server.EncodeResult(response, err)
 		}
 	}
 }
@@ -160,16 +171,4 @@ func (s groupInspectionService) scanOpen(ctx context.Context, scan *groupview.Sc
 		return err
 	}
 	return scan.AddOpen(slice)
-}
-
-func (s groupInspectionService) scanFinished(ctx context.Context, scan *groupview.Scan) error {
-	lastSequence := scan.GetLastSequence()
-	readBlocks := func(i *replica.Inspector, done callback[[]*historypb.Block]) {
-		i.ReadBlocksBackward(lastSequence, scan.NeedsAudits, done)
-	}
-	blocks, err := callInspector(ctx, s.node, false, readBlocks)
-	if err != nil {
-		return err
-	}
-	return scan.AddBlocks(blocks)
 }

@@ -74,7 +74,8 @@ type HomeCopy struct {
 	Number     uint64
 	Deployment DeploymentCopy
 	Fetches    map[uint32]fetches.Progress
-	// These three fields belong to Open.
+	// These four fields belong to Open. BlockingGroups has the group whose outbox blocks its step, if there is one.
+	BlockingGroups    []uint32
 	CancellationWaits engine.CancellationWaits
 	SentRequests      []*programpb.SentRequest
 	IsProtected       bool
@@ -131,6 +132,9 @@ func (home *HomeCopy) addFinalAnswers(scheduler leader.Inspector) {
 // addProgress adds the fetches and the attestations of an open transaction.
 func (home *HomeCopy) addProgress(scheduler leader.Inspector) {
 	t, number := home.Open, home.Number
+	if group, exists := scheduler.FindBlockingGroup(number); exists {
+		home.BlockingGroups = []uint32{uint32(group)}
+	}
 	for _, operation := range t.Pending {
 		if engine.IsFetch(operation) {
 			key := stateview.FetchKey{Transaction: number, Operation: operation.Id}

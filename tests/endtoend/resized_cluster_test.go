@@ -2,7 +2,6 @@ package endtoend
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,9 +11,9 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 const drainedAccountCount = 24
@@ -89,13 +88,32 @@ func TestEveryNodeServesTheGroupsOfAResizedCluster(t *testing.T) {
 	h.requireOutcome(name, "")
 }
 
-func TestKnownIssueDrainedTransactionsAreListedOutOfOrder(t *testing.T) {
+// The copies of group 2 reach group 0 directly, and again through group 1.
+func TestDrainedTransactionsAreListedOnceAndLatestFirst(t *testing.T) {
 	t.Parallel()
-	h := startDrainedCluster(t, false)
-	listed := h.getProgramCluster().listAllPages(&reprisev1.ListTransactionsRequest{PageSize: 100}, nil)
-	var violation error
-	if !slices.IsSortedFunc(listed, func(a, b *reprisev1.TransactionSummary) int { return cmp.Compare(b.EndTimeMicros, a.EndTimeMicros) }) {
-		violation = errors.New("the finished transactions are not listed latest first")
+	h := startCluster(t, localcluster.Config{GroupCount: 3})
+	for index := range drainedAccountCount {
+		h.depositFunds(fmt.Sprint("account-", index), 1)
 	}
-	testkit.ExpectFailure(t, violation)
+	listAll := func() []*reprisev1.TransactionSummary {
+		return h.getProgramCluster().listAllPages(&reprisev1.ListTransactionsRequest{PageSize: 7}, nil)
+	}
+	listed := listAll()
+	moved := listed[slices.IndexFunc(listed, func(summary *reprisev1.TransactionSummary) bool { return summary.Group == 2 })]
+	for _, target := range []string{"0", "2", "1"} {
+		h.runClusterCommand(true, "Group "+target+" has", "move", fmt.Sprint(keyspace.GetTransactionShard(moved.Id)), target)
+	}
+	_, err := h.cluster.Resize(h.ctx, 1)
+	h.requireNoError(err)
+	listed = listAll()
+	if !slices.IsSortedFunc(listed, func(a, b *reprisev1.TransactionSummary) int { return cmp.Compare(b.EndTimeMicros, a.EndTimeMicros) }) {
+		t.Error("the finished transactions are not listed latest first")
+	}
+	ids := map[string]bool{}
+	for _, summary := range listed {
+		ids[summary.Id] = true
+	}
+	if len(listed) != drainedAccountCount || len(ids) != drainedAccountCount {
+		t.Errorf("the list has %d transactions with %d IDs, expected %d", len(listed), len(ids), drainedAccountCount)
+	}
 }

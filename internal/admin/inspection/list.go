@@ -178,7 +178,21 @@ func (l *listing) fillBuffers(ctx context.Context) error {
 			l.response.ScannedCount += response.ScannedCount
 		}
 	}
+	for group, response := range responses {
+		for _, silentGroup := range response.GetSilentParentGroups() {
+			l.addSilentParentGroup(silentGroup, group)
+		}
+	}
 	return nil
+}
+
+// addSilentParentGroup reports silentGroup, unless the response has it already.
+func (l *listing) addSilentParentGroup(silentGroup uint32, childGroup int) {
+	if !slices.ContainsFunc(l.response.UnreachableGroups, func(other *reprisev1.UnreachableGroup) bool { return other.Group == silentGroup }) {
+		l.response.UnreachableGroups = append(l.response.UnreachableGroups, &reprisev1.UnreachableGroup{
+			Group: silentGroup, Error: fmt.Sprintf("group %d has not answered group %d, so the list may omit children that it has started there", silentGroup, childGroup),
+		})
+	}
 }
 
 // mergeBuffers moves transactions to the page until the group with the lowest position has to scan further.

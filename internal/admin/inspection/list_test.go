@@ -24,7 +24,7 @@ func FuzzListCursor(f *testing.F) {
 	f.Add(wire.Encode(&seed.cursor))
 	seed.cursor.Finished, seed.cursor.Positions[0].Coordinates = true, []uint64{1, 1}
 	f.Add(wire.Encode(&seed.cursor))
-	blocks := []*historypb.Block{{Sequence: 1, Outcomes: []*historypb.Outcome{{Id: "a"}, {Id: "b"}, {Id: "c"}}}}
+	blocks := []*historypb.Block{{Sequence: 1, Time: 1, Outcomes: []*historypb.Outcome{{Id: "a"}, {Id: "b"}, {Id: "c"}}}}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		l := newListing()
 		if l.loadCursor(base64.RawURLEncoding.EncodeToString(encoded)) != nil || l.advancePhase() {
@@ -36,8 +36,11 @@ func FuzzListCursor(f *testing.F) {
 				return
 			}
 			if l.cursor.Finished {
-				scan.GetLastSequence()
-				testkit.RequireNoError(t, scan.AddBlocks(blocks))
+				err := scan.AddFinished(func(uint64, func(*historypb.Block) bool) ([]*historypb.Block, error) { return blocks, nil })
+				if err != nil && len(position.Coordinates) > 2 { // The position names a run of copies that blocks lacks.
+					return
+				}
+				testkit.RequireNoError(t, err)
 			} else if !scan.IsBeginning() {
 				testkit.RequireNoError(t, scan.AddOpen(replica.OpenSlice{Cursor: *scan.GetOpenCursor()}))
 			}

@@ -222,7 +222,17 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 	case reprisev1.WaitKind_WAIT_KIND_PAUSE:
 		wait.Description = fmt.Sprintf("the end of the pause of deployment %.6x", home.Deployment.Digest)
 	case reprisev1.WaitKind_WAIT_KIND_STEP:
-		wait.Description = "a worker to execute its next step"
+		switch {
+		case home.Open.AwaitsArchivedAbort:
+			wait.Description = "the archive's cut, which must have the abort of its parent"
+		case len(home.BlockingGroups) > 0:
+			wait.Groups = home.BlockingGroups
+			wait.Description = programtext.FormatGroups(wait.Groups) + " to acknowledge the outbox, because its next step names a key there"
+		case home.Open.Cancellation != nil && (!home.CancellationWaits.NeedsStep || len(home.CancellationWaits.UncheckedGroups) > 0):
+			wait.Description = "the decision on its pending abort"
+		default:
+			wait.Description = "a worker to execute its next step"
+		}
 	case reprisev1.WaitKind_WAIT_KIND_SLEEP:
 		wait.Description = "the end of a sleep"
 	case reprisev1.WaitKind_WAIT_KIND_FETCH:

@@ -3,7 +3,6 @@ package groupview
 import (
 	"cmp"
 	"encoding/hex"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -25,7 +24,7 @@ const (
 	stateCommitted = reprisev1.TransactionState_TRANSACTION_STATE_COMMITTED
 	stateAborted   = reprisev1.TransactionState_TRANSACTION_STATE_ABORTED
 
-	openCoordinateCount, finishedCoordinateCount = 5, 2
+	openCoordinateCount = 5
 )
 
 func summarizeOpen(group int, t *enginepb.Transaction, deployment string, isPaused bool) *reprisev1.TransactionSummary {
@@ -74,18 +73,18 @@ type Scan struct {
 	// rest is the position behind what has been added.
 	rest     *reprisev1.ScanPosition
 	response reprisev1.ScanTransactionsResponse
+	// history is rest in a scan of the finished transactions.
+	history historyPosition
 }
 
 // NewScan returns the scan for a request with a valid filter and count.
 func NewScan(group int, shardMap *keyspace.ShardMap, request *reprisev1.ScanTransactionsRequest) (*Scan, *reprisev1.Error) {
-	expectedCount := openCoordinateCount
-	if request.Finished {
-		expectedCount = finishedCoordinateCount
+	s := &Scan{group: group, shardMap: shardMap, filter: request.Filter, maxCount: int(request.MaxCount), rest: request.Position}
+	count := len(request.Position.GetCoordinates())
+	if request.Finished && !s.history.decodePosition(request.Position, len(shardMap.ListRemovedGroups()) > 0) || !request.Finished && count != 0 && count != openCoordinateCount {
+		return nil, validation.NewError("cursor", "no scan has %d coordinates", count)
 	}
-	if count := len(request.Position.GetCoordinates()); count != 0 && count != expectedCount {
-		return nil, validation.NewError("cursor", "it has %d coordinates, expected %d", count, expectedCount)
-	}
-	return &Scan{group: group, shardMap: shardMap, filter: request.Filter, maxCount: int(request.MaxCount), rest: request.Position}, nil
+	return s, nil
 }
 
 // IsBeginning reports whether the scan has no position yet.
@@ -177,82 +176,5 @@ func (s *Scan) AddOpen(slice replica.OpenSlice) error {
 	}
 	s.rest = newPosition(slice.Cursor.Next)
 	s.rest.Complete = slice.IsComplete
-	return nil
-}
-
-// GetLastSequence returns the block with which the next call of AddBlocks begins.
-func (s *Scan) GetLastSequence() uint64 {
-	if s.IsBeginning() {
-		return math.MaxUint64
-	}
-	return s.rest.Coordinates[0]
-}
-
-// NeedsAudits reports whether an outcome of block may match. It may be called on any goroutine.
-func (s *Scan) NeedsAudits(block *historypb.Block) bool {
-	return slices.ContainsFunc(block.Outcomes, s.mayListOutcome) || slices.ContainsFunc(block.Copies, s.mayListOutcome)
-}
-
-// mayListOutcome leaves a transaction to the group in which it has ended. Once that is removed, the present home lists its copy.
-func (s *Scan) mayListOutcome(outcome *historypb.Outcome) bool {
-	isCopy := outcome.OriginTime != 0
-	return (!isCopy || s.shardMap.IsRemoved(int(outcome.OriginGroup)) && s.shardMap.GetHome(outcome.Id) == s.group) &&
-		s.matchesOutcome(outcome.Id, getOutcomeState(outcome), outcome.ErrorCode)
-}
-
-// AddBlocks is AddOpen for blocks of the history in descending order. The coordinates of an outcome are its block
-// and the number of outcomes that follow it there.
-func (s *Scan) AddBlocks(blocks []*historypb.Block) error {
-	var skipCount uint64
-	if !s.IsBeginning() {
-		skipCount = s.rest.Coordinates[1]
-	}
-	s.rest = &reprisev1.ScanPosition{Complete: true}
-	for _, block := range blocks {
-		// A transaction starts before it ends.
-		if block.Time < s.filter.GetStartedAfterMicros() {
-			s.rest.Complete = true
-			break
-		}
-		for ; skipCount < uint64(len(block.Outcomes)+len(block.Copies)); skipCount++ {
-			if s.isFull() {
-				s.rest = newBlockPosition(block.Time, block.Sequence, skipCount)
-				return nil
-			}
-			if err := s.addOutcome(block, skipCount); err != nil {
-				return err
-			}
-		}
-		skipCount, s.rest = 0, newBlockPosition(block.Time, block.Sequence-1, 0)
-	}
-	return nil
-}
-
-func newBlockPosition(time int64, sequence, skipCount uint64) *reprisev1.ScanPosition {
-	return &reprisev1.ScanPosition{Order: -time, Coordinates: []uint64{sequence, skipCount}, Complete: sequence == 0}
-}
-
-func (s *Scan) addOutcome(block *historypb.Block, skipCount uint64) error {
-	s.response.ScannedCount++
-	index, endTime := len(block.Outcomes)+len(block.Copies)-1-int(skipCount), block.Time
-	var outcome *historypb.Outcome
-	if index < len(block.Outcomes) {
-		outcome = block.Outcomes[index]
-	} else {
-		outcome = block.Copies[index-len(block.Outcomes)]
-		endTime = outcome.OriginTime
-	}
-	if !s.mayListOutcome(outcome) {
-		return nil
-	}
-	var audit historypb.Audit
-	if index < len(block.Audits) {
-		if err := audit.UnmarshalVTUnsafe(block.Audits[index]); err != nil {
-			return reprisev1.NewError(rpc.Internal, "the audit of transaction %q does not decode: %v", outcome.Id, err)
-		}
-	}
-	if summary := summarizeFinished(s.group, outcome, &audit, endTime); s.matchesSummary(summary) {
-		s.addMatch(summary, newBlockPosition(block.Time, block.Sequence, skipCount))
-	}
 	return nil
 }

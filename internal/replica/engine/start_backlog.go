@@ -6,6 +6,6 @@ import "github.com/gendry-freight/reprise/internal/replica/engine/children"
 func (s *State) NewStartBacklog() *children.Backlog { return s.children.NewBacklog() }
 
 // UpdateStartBacklog is [children.State.UpdateBacklog].
-func (s *State) UpdateStartBacklog(backlog *children.Backlog) (hasParents, hasStarts bool) {
-	return s.children.UpdateBacklog(backlog)
+func (s *State) UpdateStartBacklog(backlog *children.Backlog) (parentHomes []int, hasStarts bool) {
+	return s.children.UpdateBacklog(backlog, s.exchange.MayCommitBy)
 }

@@ -91,12 +91,14 @@ type Inspector struct {
 	Attestations *attestation.Collector
 	// GetFetchProgress returns the progress of a pending fetch.
 	GetFetchProgress func(stateview.FetchKey) fetches.Progress
+	// FindBlockingGroup is steps.Runner.FindBlockingGroup.
+	FindBlockingGroup func(number uint64) (group int, exists bool)
 }
 
 // InspectScheduler calls inspect on the scheduling stage, once that has handled the applied entries, and then done.
 func (l *Leader) InspectScheduler(inspect func(Inspector), done func()) {
 	callDispatcher(l, func(d *dispatcher, answer func(struct{})) {
-		inspect(Inspector{d.collector, d.fetches.GetProgress})
+		inspect(Inspector{d.collector, d.fetches.GetProgress, d.steps.FindBlockingGroup})
 		answer(struct{}{})
 	}, func(struct{}) { done() })
 }

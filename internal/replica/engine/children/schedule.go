@@ -1,6 +1,7 @@
 package children
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -66,22 +67,41 @@ func (s *State) ImportScheduledStart(row *exportpb.ScheduledStart) {
 
 // Backlog is the starts that may have committed at one point of the log, but were not open.
 type Backlog struct {
-	// parentKeys has the undecided parents. A parent of another group may have reported its commit already.
-	parentKeys [][]byte
-	// lastSequence bounds the scheduled starts.
+	// parents has the undecided ones of other groups, which may have reported their commits already.
+	parents []core.Reference
+	// lastSequence bounds the scheduled starts. clock is that of the point.
 	lastSequence uint64
+	clock        int64
 }
 
 // NewBacklog returns the present one.
-func (s *State) NewBacklog() *Backlog { return &Backlog{s.parents.ListKeys(), s.Root.Sequence} }
-
-// UpdateBacklog reports whether b still has undecided parents, and whether it has committed starts that are not open.
-func (s *State) UpdateBacklog(b *Backlog) (hasParents, hasStarts bool) {
-	count := len(b.parentKeys)
-	b.parentKeys = slices.DeleteFunc(b.parentKeys, func(key []byte) bool { return !s.parents.Read(key, &enginepb.PreparedParent{}) })
-	if len(b.parentKeys) < count {
-		b.lastSequence = s.Root.Sequence
+func (s *State) NewBacklog() *Backlog {
+	b := &Backlog{lastSequence: s.Root.Sequence, clock: s.Root.Clock}
+	for _, key := range s.parents.ListKeys() {
+		parent, _ := binary.Uvarint(key)
+		if home, _ := core.SplitReference(parent); home != s.Group {
+			b.parents = append(b.parents, parent)
+		}
 	}
+	return b
+}
+
+// UpdateBacklog returns the ascending homes of the parents of b that may have committed, and whether b has committed starts that are
+// not open. mayCommitBy is [exchange.State.MayCommitBy].
+func (s *State) UpdateBacklog(b *Backlog, mayCommitBy func(home int, clock int64) bool) (parentHomes []int, hasStarts bool) {
+	b.parents = slices.DeleteFunc(b.parents, func(parent core.Reference) bool {
+		if !s.parents.Contains(tables.EncodeKey(parent)) {
+			b.lastSequence = s.Root.Sequence
+			return true
+		}
+		home, _ := core.SplitReference(parent)
+		return !mayCommitBy(home, b.clock)
+	})
+	for _, parent := range b.parents {
+		home, _ := core.SplitReference(parent)
+		parentHomes = append(parentHomes, home)
+	}
+	slices.Sort(parentHomes)
 	first, exists := s.scheduledSequences.Seek(0)
-	return len(b.parentKeys) > 0, exists && first <= b.lastSequence
+	return slices.Compact(parentHomes), exists && first <= b.lastSequence
 }

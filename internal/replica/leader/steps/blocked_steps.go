@@ -20,6 +20,7 @@ const (
 type blockedStep struct {
 	deployment uint32
 	recordHash uint64
+	group      int
 }
 
 func (s *Runner) blockTransaction(run *Run, group int) {
@@ -27,13 +28,19 @@ func (s *Runner) blockTransaction(run *Run, group int) {
 		s.blocked = append(s.blocked, fifo.Queue[uint64]{})
 	}
 	s.blocked[group].Push(run.transaction)
-	s.blockedSteps[run.transaction] = blockedStep{run.deployment, run.recordHash}
+	s.blockedSteps[run.transaction] = blockedStep{run.deployment, run.recordHash, group}
 }
 
 // isBlocked reports whether the step on the record of t is known to name a blocking group.
 func (s *Runner) isBlocked(t *stateview.Transaction) bool {
 	step, exists := s.blockedSteps[t.Number]
 	return exists && !t.IsPartial && step.deployment == t.Deployment && step.recordHash == t.HashRecord()
+}
+
+// FindBlockingGroup returns the group for which the step of the transaction with the given number waits.
+func (s *Runner) FindBlockingGroup(number uint64) (group int, exists bool) {
+	step, exists := s.blockedSteps[number]
+	return step.group, exists && s.Congestion.IsBlocking(step.group)
 }
 
 // HandleTick passes the transactions of the groups that no longer block to the backlog.
