@@ -22,7 +22,7 @@ type MigrateOptions struct {
 	// paused until the end, and the activation then requires that every open transaction replays.
 	Activation *ActivateOptions
 	// UnchangedTypes declares that the target has the same types, with the same decoding and Validate methods, as the
-	// deployments of worker protocol 1. Without it, no transaction moves from or to that protocol.
+	// deployments of the first three SDKs, which report no types. Without it, no transaction that has read a value moves from or to those.
 	UnchangedTypes bool
 	// MaxFailures limits MigrationReport.Failures. Zero selects 100.
 	MaxFailures int

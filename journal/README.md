@@ -14,6 +14,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Repeated runs of the tests with real processes](repeated-test-runs.md)
 - [Four schedules passed only by their seed](schedules-that-passed-by-their-seed.md)
 - [What a stage, a follow-up and a moved transaction inherit](stage-inheritance.md)
+- [Limits of waits, cancellations and replay that have no fix](limits-without-a-fix.md)
 - [A server that processes a stream beyond its GOAWAY](streams-beyond-goaway.md)
 - [A reused term hid lost commits](reused-term.md)
 - [Outputs after one round trip](stored-hashes.md)
@@ -575,3 +576,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A successful migration missed a chain of follow-ups, and transactions that moved](migration-misses-chain-and-move.md)
 - [Two costly stages made an abort compensate the one that had committed](look-ahead-shares-cpu-limit.md)
 - [Inherited fetches delayed all timers](inherited-fetches-delayed-all-timers.md)
+- [A list silently omitted the children of a parent whose group was cut off](list-omits-child-of-silent-group.md)
+- [`tx describe` named a worker as the cause of a blocked step](describe-misnames-blocked-step.md)
+- [Removing a child's fallback aborted its parents](removal-of-a-fallback.md)
+- [A migration from an earlier SDK accepted a changed type](migration-from-sdk-without-types.md)

@@ -287,7 +287,7 @@ const (
 	DeploymentAction_DEPLOYMENT_ACTION_ROLL_BACK DeploymentAction = 1
 	DeploymentAction_DEPLOYMENT_ACTION_PAUSE     DeploymentAction = 2
 	DeploymentAction_DEPLOYMENT_ACTION_RESUME    DeploymentAction = 3
-	// Refused if a route or an open transaction uses the deployment.
+	// Refused if a route or an open transaction uses the deployment, or a child of one may need it.
 	DeploymentAction_DEPLOYMENT_ACTION_REMOVE DeploymentAction = 4
 )
 
@@ -3060,8 +3060,10 @@ type GroupDeploymentStatus struct {
 	FirstActivation uint64 `protobuf:"varint,9,opt,name=first_activation,json=firstActivation,proto3" json:"first_activation,omitempty"`
 	// The time of the first activation since the group stored the deployment. Zero in the same cases.
 	FirstActivationTimeMicros int64 `protobuf:"varint,10,opt,name=first_activation_time_micros,json=firstActivationTimeMicros,proto3" json:"first_activation_time_micros,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// A child of an open transaction of the group may start on the deployment, if the newest one rejects it.
+	MayBeFallback bool `protobuf:"varint,11,opt,name=may_be_fallback,json=mayBeFallback,proto3" json:"may_be_fallback,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupDeploymentStatus) Reset() {
@@ -3164,6 +3166,13 @@ func (x *GroupDeploymentStatus) GetFirstActivationTimeMicros() int64 {
 	return 0
 }
 
+func (x *GroupDeploymentStatus) GetMayBeFallback() bool {
+	if x != nil {
+		return x.MayBeFallback
+	}
+	return false
+}
+
 type ChangeDeploymentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An ID or a unique prefix. ROLL_BACK without an ID selects the previous deployment.
@@ -3253,7 +3262,7 @@ type MigrateTransactionsRequest struct {
 	// The cursor of the previous response, or empty for the first chunk.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Declares that the target has the same types, with the same decoding and Validate methods, as the deployments of
-	// worker protocol 1. Without it, no transaction moves from or to that protocol.
+	// the first three SDKs, which report no types. Without it, no transaction that has read a value moves from or to those.
 	UnchangedTypes bool `protobuf:"varint,5,opt,name=unchanged_types,json=unchangedTypes,proto3" json:"unchanged_types,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3909,7 +3918,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x16held_transaction_count\x18\x06 \x01(\x04R\x14heldTransactionCount\x129\n" +
 	"\x06groups\x18\a \x03(\v2!.reprise.v1.GroupDeploymentStatusR\x06groups\x126\n" +
 	"\vmap_schemas\x18\x14 \x03(\v2\x15.reprise.v1.MapSchemaR\n" +
-	"mapSchemas\"\xb2\x03\n" +
+	"mapSchemas\"\xda\x03\n" +
 	"\x15GroupDeploymentStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x124\n" +
@@ -3921,7 +3930,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06number\x18\b \x01(\rR\x06number\x12)\n" +
 	"\x10first_activation\x18\t \x01(\x04R\x0ffirstActivation\x12?\n" +
 	"\x1cfirst_activation_time_micros\x18\n" +
-	" \x01(\x03R\x19firstActivationTimeMicros\"\xe7\x01\n" +
+	" \x01(\x03R\x19firstActivationTimeMicros\x12&\n" +
+	"\x0fmay_be_fallback\x18\v \x01(\bR\rmayBeFallback\"\xe7\x01\n" +
 	"\x17ChangeDeploymentRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1c.reprise.v1.DeploymentActionR\x06action\x12\x19\n" +

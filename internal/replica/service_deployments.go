@@ -58,6 +58,7 @@ type DeploymentStatus struct {
 	ActivationTime, FirstActivationTime              int64
 	OpenTransactionCount, HeldTransactionCount       uint64
 	RoutedPrograms, RoutedChannels, MissingEndpoints []string
+	MayBeFallback                                    bool
 	// MapSchemas is from the manifest. MapFields is that of the whole group.
 	MapSchemas, MapFields []*programpb.MapSchema
 }
@@ -116,6 +117,7 @@ func (s *DeploymentService) describeDeployment(deployment *enginepb.Deployment) 
 	}
 	status.MapSchemas, status.MapFields = deployment.Manifest.MapSchemas, s.machine.state.GetMapFields()
 	status.RoutedPrograms, status.RoutedChannels = s.machine.state.ListRoutes(deployment)
+	status.MayBeFallback = s.machine.state.MayBeFallback(deployment)
 	return status
 }
 

@@ -110,7 +110,8 @@ func TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore(t *testing.T) {
 	h.requireCommand(true, "", "deploy", previous)
 	h.startTransaction("old", "pay", payees["old"])
 	triggerPayments("recorded", "pending")
-	h.requireCommand(true, "", "deploy", rebuilt, "--migrate")
+	h.requireCommand(false, "does not report the types", "deploy", rebuilt, "--migrate")
+	h.requireCommand(true, "", "deploy", rebuilt, "--migrate", "--unchanged-types")
 	// The next leader sends the pending request only if replays of the rebuilt program attest its body.
 	leader, err := h.cluster.FindLeader(h.ctx, 0)
 	h.requireNoError(err)

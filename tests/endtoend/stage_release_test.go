@@ -167,3 +167,17 @@ func TestMigrationFindsATransactionThatMovesBetweenItsChunks(t *testing.T) {
 		t.Errorf("the migration has moved %d transactions and failed for %d, expected 1101 and 0", report.MigratedCount, report.FailedCount)
 	}
 }
+
+func TestFallbackOfAChildCannotBeRemovedWhileItsParentIsOpen(t *testing.T) {
+	t.Parallel()
+	c := startStageCluster(t, 2)
+	fallback := selectProgram(t, c.first, "child-1")
+	c.requireCommand(true, "", "deploy", fallback.path)
+	c.startTransaction("order", "order", nil)
+	c.requireCommand(true, "", "deploy", selectProgram(t, c.first, "child-2").path)
+	c.requireCommand(false, "may start children on it", "deployment", "remove", fallback.id)
+	c.sendProof("order", "proof")
+	c.requireOutcome("order", "")
+	c.requireResult("order/credit", "7")
+	c.requireCommand(true, "Removed", "deployment", "remove", fallback.id)
+}

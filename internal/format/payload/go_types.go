@@ -116,7 +116,7 @@ func NewTypeComparison(sources, targets []*programpb.GoType) TypeComparison {
 
 // CompareTypes returns an error for the first member whose counterpart has another kind. It skips the pairs of types
 // that an earlier call has visited. Members correspond as in CompareReadings, which decides about those without a
-// counterpart. An earlier SDK has an empty table, which matches every type.
+// counterpart. An earlier SDK has an empty table, which matches every type; see package readingcheck.
 func (c TypeComparison) CompareTypes(sourceNumber, targetNumber uint32) error {
 	pair := [2]uint32{sourceNumber, targetNumber}
 	if sourceNumber-1 >= uint32(len(c.sources)) || targetNumber-1 >= uint32(len(c.targets)) || c.isVisited[pair] {

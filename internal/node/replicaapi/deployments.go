@@ -79,7 +79,7 @@ func convertDeploymentStatus(status *replica.DeploymentStatus) *reprisev1.Deploy
 		Groups: []*reprisev1.GroupDeploymentStatus{{
 			Group: uint32(status.Group), Number: status.Number, MissingEndpoints: status.MissingEndpoints,
 			OpenTransactionCount: status.OpenTransactionCount, HeldTransactionCount: status.HeldTransactionCount,
-			RoutedPrograms: status.RoutedPrograms, RoutedChannels: status.RoutedChannels,
+			RoutedPrograms: status.RoutedPrograms, RoutedChannels: status.RoutedChannels, MayBeFallback: status.MayBeFallback,
 			FirstActivation: status.FirstActivation, FirstActivationTimeMicros: status.FirstActivationTime,
 			State: deploy.GetState(status.IsPaused, hasRoute, status.OpenTransactionCount, status.ActivationTime),
 		}},

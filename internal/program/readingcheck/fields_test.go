@@ -209,12 +209,17 @@ func TestSourceOfEarlierSDKMigratesToItsRebuild(t *testing.T) {
 		`{"cents":1,"price":450}`:      newRuntime[aliasingReply](),
 		`{"fee":{"currency":"EUR"}}`:   newRuntime[omittedFee](),
 	} {
-		checkReason(t, newReplayTask(t, runtime, reply), adaptEarlierSDK(t, runtime), runtime, Status{}, "")
+		checkReason(t, newReplayTask(t, runtime, reply), adaptEarlierSDK(t, runtime), runtime, Status{HasUnchangedTypes: true}, "")
 	}
 	price := newRuntime[priceReply]()
 	for _, reply := range []string{`{"price":450}`, `{"price":0,"cents":90}`} {
 		checkReason(t, newReplayTask(t, price, reply), adaptEarlierSDK(t, price), newRuntime[centsReply](), Status{}, `"Price": it would not exist`)
 	}
+}
+
+func TestEarlierSDKNeedsADeclarationOfUnchangedTypes(t *testing.T) {
+	integers, floats := newRuntime[struct{ Price int64 }](), newRuntime[struct{ Price float64 }]()
+	checkReason(t, newReplayTask(t, integers, `{"price":7}`), adaptEarlierSDK(t, integers), floats, Status{}, "does not report the types")
 }
 
 func TestMarshalJSONHidesNoFieldOfALargeValue(t *testing.T) {

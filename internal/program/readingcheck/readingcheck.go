@@ -17,8 +17,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
 
-const protocol1Reason = "a deployment of worker protocol 1 does not report the values that it reads; if both " +
-	"executables have the same types and methods, as in a rebuild of unchanged source, declare that with --unchanged-types"
+const (
+	declarationAdvice = "if both executables have the same types and methods, as in a rebuild of unchanged source, declare that with --unchanged-types"
+	protocol1Reason   = "a deployment of worker protocol 1 does not report the values that it reads; " + declarationAdvice
+	earlierSDKReason  = "an executable of an earlier SDK does not report the types of the values that it reads; " + declarationAdvice
+)
 
 // Deployment is the source or the target of a migration.
 type Deployment struct {
@@ -34,7 +37,8 @@ type Status struct {
 	IsHeld bool
 	// IsRunnable means that the record may end with choices that no step has consumed.
 	IsRunnable bool
-	// HasUnchangedTypes lets each deployment report the readings of the other, if that has worker protocol 1.
+	// HasUnchangedTypes lets each deployment report the readings of the other, if that has worker protocol 1. It also
+	// replaces the comparison of types if either reports none.
 	HasUnchangedTypes bool
 }
 
@@ -157,6 +161,10 @@ func (c *check) compareSteps(source, target *programpb.Step) (reason string) {
 		if err := c.compareGroups(types, values[key.digest], sourceGroups[key], targetGroups[key]); err != nil {
 			return fmt.Sprintf("the program reads %s differently: %v", key.subject, err)
 		}
+	}
+	hasValue := slices.ContainsFunc(source.Readings, func(reading *programpb.Reading) bool { return !reading.Failed })
+	if hasValue && (len(source.GoTypes) == 0 || len(target.GoTypes) == 0) && !c.status.HasUnchangedTypes {
+		return earlierSDKReason
 	}
 	return ""
 }

@@ -168,6 +168,11 @@ func (s *State) IsPaused(deployment uint32) bool { return s.catalog.IsPaused(dep
 // GetDeploymentRevision is [catalog.State.GetDeploymentRevision].
 func (s *State) GetDeploymentRevision() uint64 { return s.catalog.GetDeploymentRevision() }
 
+// MayBeFallback is [catalog.State.MayBeFallback].
+func (s *State) MayBeFallback(deployment *enginepb.Deployment) bool {
+	return s.catalog.MayBeFallback(deployment)
+}
+
 // ListRoutes is [catalog.State.ListRoutes].
 func (s *State) ListRoutes(deployment *enginepb.Deployment) (programs, channels []string) {
 	return s.catalog.ListRoutes(deployment)

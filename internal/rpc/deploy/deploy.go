@@ -184,7 +184,7 @@ func CheckStoredInAllGroups(status *reprisev1.DeploymentStatus, groupCount int) 
 	return nil
 }
 
-// CheckRemoval returns an error if a route or an open transaction of any group uses the deployment.
+// CheckRemoval returns an error if a route or an open transaction of any group uses the deployment, or a child of one may need it.
 func CheckRemoval(status *reprisev1.DeploymentStatus) *reprisev1.Error {
 	for _, group := range status.Groups {
 		switch {
@@ -195,6 +195,12 @@ func CheckRemoval(status *reprisev1.DeploymentStatus) *reprisev1.Error {
 		case group.OpenTransactionCount > 0:
 			return reprisev1.NewError(failedPrecondition, "deployment %.12s has %d open transactions in group %d; migrate or cancel them, or let them end",
 				status.Id, group.OpenTransactionCount, group.Group)
+		}
+	}
+	for _, group := range status.Groups {
+		if group.MayBeFallback {
+			return reprisev1.NewError(failedPrecondition, "open transactions of group %d began no later than the day on which deployment %.12s was replaced, and may start children on it; "+
+				"let them end, or pause it to keep those children from running", group.Group, status.Id)
 		}
 	}
 	return nil

@@ -164,9 +164,9 @@ func (s *State) hasRoute(deployment *enginepb.Deployment) bool {
 	return len(programs)+len(channels) > 0
 }
 
-// IsUsed reports whether a route or an open transaction uses deployment.
+// IsUsed reports whether a route or an open transaction uses deployment, or a child of one may need it.
 func (s *State) IsUsed(deployment *enginepb.Deployment) bool {
-	return deployment.OpenTransactionCount > 0 || s.hasRoute(deployment)
+	return deployment.OpenTransactionCount > 0 || s.hasRoute(deployment) || s.MayBeFallback(deployment)
 }
 
 // ListExpiredDeployments returns the unused deployments that are not retained. Open transactions do not affect
@@ -184,7 +184,7 @@ func (s *State) ListExpiredDeployments() (expired []*enginepb.Deployment) {
 		isRecent := deployment.Activation != 0 && newerCount < RetainedDeploymentCount
 		isRecentlyStaged := s.Root.Time-deployment.StagingTime < StagingRetention.Microseconds()
 		if !isRecent && !isRecentlyStaged && !deployment.Paused && deployment.OpenTransactionCount == 0 &&
-			!s.mayHaveRetainedOutcome(deployment) && !s.mayBeFallback(deployment) {
+			!s.mayHaveRetainedOutcome(deployment) && !s.MayBeFallback(deployment) {
 			expired = append(expired, deployment)
 		}
 	}

@@ -88,8 +88,8 @@ func (s *State) keepActivation(deployment *enginepb.Deployment) {
 	}
 }
 
-// mayBeFallback reports whether a child of an open transaction of another deployment may need deployment.
-func (s *State) mayBeFallback(deployment *enginepb.Deployment) bool {
+// MayBeFallback reports whether a child of an open transaction of another deployment may need deployment.
+func (s *State) MayBeFallback(deployment *enginepb.Deployment) bool {
 	return slices.ContainsFunc(s.activations, func(a *enginepb.Activation) bool {
 		return bytes.Equal(a.Digest, deployment.Digest) && s.hasOpenParent(a, func(own *enginepb.Deployment, childProgram string) bool {
 			return slices.ContainsFunc(own.Manifest.Programs, func(parentProgram string) bool {

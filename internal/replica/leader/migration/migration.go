@@ -258,7 +258,7 @@ func (m *Migrator) checkTransaction(c *Chunk, j *job, t stateview.Transaction) {
 				continueIfUnchanged(func(t stateview.Transaction) { m.completeAttempt(c, j, t, migration, reason) })
 			}
 			status := readingcheck.Status{
-				IsHeld: t.Status == stateview.Held, IsRunnable: migration.NeedsStep, HasUnchangedTypes: c.hasUnchangedTypes,
+				IsHeld: t.Status == stateview.Held, IsRunnable: migration.NeedsStep, HasUnchangedTypes: c.hasUnchangedTypes || source == c.target.Number,
 			}
 			readingcheck.Run(m.reader.NewReplayTask(number), result, sourceDeployment, targetDeployment, status, finish)
 		})

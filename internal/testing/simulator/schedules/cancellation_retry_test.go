@@ -98,3 +98,14 @@ func TestRequestThatFailedBeforeCancellationIsNotRetried(t *testing.T) {
 		s.requireAbortAfterRequests(id, abortcode.Cancelled, 1)
 	})
 }
+
+// If the throttled request were withheld, the sleep would win, and the Cancel would cause an abort that is not its own.
+func TestThrottledRequestLosesNoRaceDuringCancellation(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		faults := []simulator.FetchFaults{newSlowFailure(http.StatusTooManyRequests), {ReplyDelay: 3500 * time.Millisecond}}
+		id, _ := s.attemptCancellationDuringRequests(faults, script.Instruction{Kind: script.KindParallel, Branches: [][]script.Instruction{
+			{newPaymentWithFailingTimeout()}, {newSelect(100 * time.Millisecond), quote},
+		}})
+		s.requireOutcome(id, committed)
+	})
+}
