@@ -1,6 +1,7 @@
 # Limits of waits, cancellations and replay that have no fix
 
-A model examined each limit that the records had left. Each argument gives two runs that the deciding group cannot tell apart, and that need different answers.
+A model examined each limit that the records had left. Most arguments give two runs that the deciding group cannot tell apart, and that need different answers.
+An independent review, by a model, accepted them, except the two that are marked as open: those exclude only a complete fix.
 
 ## A request leaves during `Cancel`, while another branch has work
 
@@ -23,7 +24,7 @@ To separate them, a confirmation would have to delay that member's `Terminate`, 
 A slow replica, or one that catches up, cannot be told from one that has crashed, and a group must commit with two crashed. An excluded replica does answer. But its dissents are equal whether it is damaged or the program is
 nondeterministic only there. Honoring them would let one damaged replica abort every transaction.
 
-## A delayed wait misses an expired message
+## Open: a delayed wait misses an expired message
 
 For an unbounded delay the owner [needs unbounded storage](owner-decides-waits.md). For a delay within the clocks' error, a wait that began just before the expiry and one that began just after it have the same request, and the second must not get the message.
 A fix exists only for the delays between those bounds. The third release had it, with margins, barriers and eviction, and about twenty known issues. It was not attempted again.
@@ -37,7 +38,7 @@ The owner must grant the later request, because it cannot tell whether an unreac
 While the receiver's home is silent, it has consumed the message in run A, and returns it in run B. Another receiver must not get it in A. Making that receiver wait would spread the outage or the pause to a group that is not involved, without a bound.
 So it times out or takes later messages, also in B.
 
-## Data of formats 2 and 3
+## Open: data of formats 2 and 3
 
 Those formats did not store a message's time, whether its TTL was the default, the digest of a start, or the order of first activations. States that differ only in them have equal exports. The history has the time and the TTL of some messages,
 but the bridge that reads it is pinned, and no export has them. No importer can recover them, and a changed bridge was not attempted.
