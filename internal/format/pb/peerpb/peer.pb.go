@@ -537,12 +537,10 @@ type Status struct {
 	StealPercent uint32 `protobuf:"varint,13,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
 	// The fastest of the last eight writes of the sender's log, in nanoseconds, or zero if it is not known.
 	ShortestWriteDuration int64 `protobuf:"varint,15,opt,name=shortest_write_duration,json=shortestWriteDuration,proto3" json:"shortest_write_duration,omitempty"`
-	// The same for the slower of the last two writes.
+	// The same for the slowest of the last four writes.
 	LatestWriteDuration int64 `protobuf:"varint,16,opt,name=latest_write_duration,json=latestWriteDuration,proto3" json:"latest_write_duration,omitempty"`
-	// The mean nanoseconds by which the sender's timers were late in the last second, or zero if that is not known.
+	// The mean nanoseconds by which the sender's timers were recently late, or zero if that is not known.
 	WakeDelay int64 `protobuf:"varint,17,opt,name=wake_delay,json=wakeDelay,proto3" json:"wake_delay,omitempty"`
-	// The share of the last second that the sender spent in Apply, or zero if that is not known.
-	ApplyPercent uint32 `protobuf:"varint,18,opt,name=apply_percent,json=applyPercent,proto3" json:"apply_percent,omitempty"`
 	// The nanoseconds between the receipt of echoed_monotonic_time and this status.
 	EchoDelay int64 `protobuf:"varint,30,opt,name=echo_delay,json=echoDelay,proto3" json:"echo_delay,omitempty"`
 	// The last log entry that the sender has applied.
@@ -705,13 +703,6 @@ func (x *Status) GetLatestWriteDuration() int64 {
 func (x *Status) GetWakeDelay() int64 {
 	if x != nil {
 		return x.WakeDelay
-	}
-	return 0
-}
-
-func (x *Status) GetApplyPercent() uint32 {
-	if x != nil {
-		return x.ApplyPercent
 	}
 	return 0
 }
@@ -1799,7 +1790,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"ping_round\x18\x0e \x01(\x04R\tpingRound\x12!\n" +
 	"\fechoed_round\x18\x0f \x01(\x04R\vechoedRound\x124\n" +
-	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xe5\v\n" +
+	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xc0\v\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1815,8 +1806,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x17shortest_write_duration\x18\x0f \x01(\x03R\x15shortestWriteDuration\x122\n" +
 	"\x15latest_write_duration\x18\x10 \x01(\x03R\x13latestWriteDuration\x12\x1d\n" +
 	"\n" +
-	"wake_delay\x18\x11 \x01(\x03R\twakeDelay\x12#\n" +
-	"\rapply_percent\x18\x12 \x01(\rR\fapplyPercent\x12\x1d\n" +
+	"wake_delay\x18\x11 \x01(\x03R\twakeDelay\x12\x1d\n" +
 	"\n" +
 	"echo_delay\x18\x1e \x01(\x03R\techoDelay\x12(\n" +
 	"\rapplied_index\x18\x1f \x01(\x04H\x00R\fappliedIndex\x88\x01\x01\x12*\n" +

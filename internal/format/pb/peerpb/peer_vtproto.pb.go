@@ -787,13 +787,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.ApplyPercent != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplyPercent))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.WakeDelay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WakeDelay))
 		i--
@@ -1983,9 +1976,6 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.WakeDelay != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WakeDelay))
-	}
-	if m.ApplyPercent != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApplyPercent))
 	}
 	if m.EchoDelay != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoDelay))
@@ -4150,25 +4140,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WakeDelay |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ApplyPercent", wireType)
-			}
-			m.ApplyPercent = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ApplyPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8317,25 +8288,6 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WakeDelay |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ApplyPercent", wireType)
-			}
-			m.ApplyPercent = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ApplyPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
