@@ -128,7 +128,8 @@ func (s groupInspectionService) ScanTransactions(
 	var silentGroups []int
 	var err error
 	if !request.Finished && len(request.Position.GetCoordinates()) == 0 && groupview.MayMatchNewTransaction(request.Filter, time.Now()) {
-		if silentGroups, err = callInspector(ctx, s.node, true, (*replica.Inspector).AwaitCommittedChildren); err != nil {
+		silentGroups, err = callInspector(ctx, s.node, true, (*replica.Inspector).AwaitCommittedChildren)
+		if err != nil {
 			return nil, server.EncodeError(err)
 		}
 	}

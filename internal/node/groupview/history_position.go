@@ -88,7 +88,8 @@ func (w *blockWindow) getBlock(read BlockReader, sequence uint64, needsAudits fu
 	if len(*w) > 0 && (*w)[0].Sequence-sequence < uint64(len(*w)) && sequence <= (*w)[0].Sequence {
 		return (*w)[(*w)[0].Sequence-sequence], nil
 	}
-	if *w, err = read(sequence, needsAudits); len(*w) == 0 {
+	*w, err = read(sequence, needsAudits)
+	if len(*w) == 0 {
 		return &historypb.Block{}, err
 	}
 	return (*w)[0], err

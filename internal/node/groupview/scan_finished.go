@@ -42,7 +42,8 @@ func (s *Scan) advanceHistory(read BlockReader) error {
 	var block *historypb.Block
 	if p.own.sequence != 0 {
 		var err error
-		if block, err = p.ownBlocks.getBlock(read, p.own.sequence, s.hasMatchingOutcome); err != nil {
+		block, err = p.ownBlocks.getBlock(read, p.own.sequence, s.hasMatchingOutcome)
+		if err != nil {
 			return err
 		}
 		// A new scan begins at the last block.
@@ -141,7 +142,8 @@ func (p *historyPosition) extendRuns(copied *historypb.Outcome, position itemPos
 		if !run.isOpen || run.origin != copied.OriginGroup {
 			continue
 		}
-		if run.isOpen = copied.OriginTime <= run.tailTime && run.tail.sequence-position.sequence <= maxRunGap; run.isOpen {
+		run.isOpen = copied.OriginTime <= run.tailTime && run.tail.sequence-position.sequence <= maxRunGap
+		if run.isOpen {
 			run.tail, run.tailTime = position, copied.OriginTime
 			return
 		}
@@ -165,7 +167,8 @@ func (s *Scan) addCopies(read BlockReader, endTime int64) error {
 	for _, run := range p.runs {
 		if run.headTime == endTime {
 			var err error
-			if copies, run, err = s.takeCopies(read, *run, copies); err != nil {
+			copies, run, err = s.takeCopies(read, *run, copies)
+			if err != nil {
 				return err
 			}
 		}
