@@ -19,6 +19,8 @@ const (
 	clockAgreementTimeout = 2 * time.Second
 	// executorBackoff is how long a replica whose workers keep failing avoids leadership.
 	executorBackoff = 10 * time.Second
+	// Below minDistantRoundTrip, a further round trip costs less than a further sync, or than a longer wait for an entry.
+	minDistantRoundTrip = 1500 * time.Microsecond
 )
 
 // ChangeRole implements consensus.Application.
@@ -92,12 +94,16 @@ func (r *Replica) describeGroup() leader.GroupStatus {
 	status := leader.GroupStatus{
 		BackupSlot:         r.statuses.selectBackupSlot(r.replicator.listStoredDeployments()),
 		AttestationTimeout: r.configuration.getAttestationTimeout(), ExecutablePaths: r.replicator.getExecutablePaths(),
+		IsDistant: r.isDistant(),
 	}
 	for slot := range status.Members {
 		status.Members[slot] = r.statuses.describeMember(slot)
 	}
 	return status
 }
+
+// isDistant reports whether the network determines how long this leader's entries take.
+func (r *Replica) isDistant() bool { return r.consensus.GetShortestRoundTrip() >= minDistantRoundTrip }
 
 // CanLead implements consensus.Application.
 func (r *Replica) CanLead() bool { return r.checkEligibility() == nil }

@@ -20,13 +20,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 )
 
-const (
-	// maxStoredHashes exceeds the entries between an append and the commit of its confirmation. An entry beyond it waits
-	// for that commit.
-	maxStoredHashes = 64
-	// Below minStoringRoundTrip, the saved time is not worth another sync for each entry.
-	minStoringRoundTrip = 1500 * time.Microsecond
-)
+// maxStoredHashes exceeds the entries between an append and the commit of its confirmation. An entry beyond it waits
+// for that commit.
+const maxStoredHashes = 64
 
 // entryHash is the attested state hash after the log entry with Index and Term, which need not have committed.
 type entryHash struct{ Index, Term, Hash uint64 }
@@ -163,7 +159,7 @@ func (r *Replica) gainsFromStoredHashes() bool {
 	slices.Sort(roundTrips)
 	second, third := roundTrips[platform.Majority-2], roundTrips[platform.Majority-1]
 	syncDuration, _ := r.consensus.GetWriteDurations()
-	return r.consensus.GetShortestRoundTrip() >= minStoringRoundTrip && third+syncDuration <= 2*second
+	return r.isDistant() && third+syncDuration <= 2*second
 }
 
 // reportAppliedHash sends the hash of an entry that this follower has just applied, at once or after it is stored.

@@ -30,8 +30,8 @@ type Settings struct {
 	// AttestationTimeout is how long a leader that has a majority waits for a healthy replica, beyond two of its
 	// round trips.
 	AttestationTimeout Duration `toml:"attestation_wait,omitempty"`
-	// BatchInterval is the least time between log entries under sustained load. It doubles while two entries are
-	// unapplied. It also sets GetWorkerBatchInterval.
+	// BatchInterval is the least time between log entries under sustained load. It doubles while entries wait for Apply
+	// or for distant followers. It also sets GetWorkerBatchInterval.
 	BatchInterval Duration `toml:"batch_interval,omitempty"`
 	// SnapshotLogBytes is the least amount of log between two snapshots.
 	SnapshotLogBytes int64 `toml:"snapshot_log_bytes,omitempty"`

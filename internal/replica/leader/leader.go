@@ -88,6 +88,8 @@ type GroupStatus struct {
 	AttestationTimeout time.Duration
 	// ExecutablePaths has an element for each deployment whose executable this node has stored.
 	ExecutablePaths map[uint32]string
+	// IsDistant is the argument of proposals.Queue.SetDistant.
+	IsDistant bool
 }
 
 // Leader is the part of a term's work that runs on the state stage. Its callbacks run there too.
@@ -241,6 +243,7 @@ func (l *Leader) UpdateGroupStatus() {
 		d.status, *d.clock, d.storeBacklog = status, *clock, storeBacklog
 		d.peers.SetShardMapDigest(shardMapDigest)
 		d.collector.SetAttestationTimeout(status.AttestationTimeout)
+		d.proposals.SetDistant(status.IsDistant)
 		d.publishReport()
 	})
 }

@@ -44,7 +44,8 @@ type Queue struct {
 	queuedBytes   int
 	proposedCount uint64
 	// separate waits for flushSeparateCommands.
-	separate []func()
+	separate  []func()
+	isDistant bool
 }
 
 type proposal struct {
@@ -148,15 +149,22 @@ func (q *Queue) FlushEntries(tryPropose func(entry *enginepb.Entry, commandCount
 	}
 }
 
-// isBacklogged reports whether fewer entries would help. Those that only wait for the network cost nothing, until they
-// approach MaxUnappliedEntries.
+// SetDistant tells whether the round trip to the followers determines how long an entry takes.
+func (q *Queue) SetDistant(isDistant bool) { q.isDistant = isDistant }
+
+// isBacklogged reports whether fewer entries would help. In a distant group, the packets of overlapping entries delay
+// each of them by as much as a longer interval would (journal/entries-of-a-distant-group.md). Otherwise, those that only
+// wait for the disk cost nothing, until they approach MaxUnappliedEntries.
 func (q *Queue) isBacklogged() bool {
-	return q.unapplied.Len() >= pipelineDepth && q.committedCount > 0 || q.unapplied.Len() >= MaxUnappliedEntries/2
+	return q.overlapsDistantEntry() || q.unapplied.Len() >= pipelineDepth && q.committedCount > 0 || q.unapplied.Len() >= MaxUnappliedEntries/2
 }
+
+// overlapsDistantEntry lasts until Apply, so that the next entry can carry the confirmation.
+func (q *Queue) overlapsDistantEntry() bool { return q.isDistant && q.hasUnappliedEntries() }
 
 // tryAcquireEmptyEntry reports whether an entry without commands may be proposed now.
 func (q *Queue) tryAcquireEmptyEntry() bool {
-	return q.open == nil && q.sealed.Len() == 0 && q.pacer.TryAcquire(1, false)
+	return q.open == nil && q.sealed.Len() == 0 && q.pacer.TryAcquire(1, q.overlapsDistantEntry())
 }
 
 // handleApplied runs the callbacks of the oldest proposed entry, and returns that entry as ReserveEntry returned it.
