@@ -18,6 +18,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [A server that processes a stream beyond its GOAWAY](streams-beyond-goaway.md)
 - [A reused term hid lost commits](reused-term.md)
 - [Outputs after one round trip](stored-hashes.md)
+- [Packets and entries of a distant group](entries-of-a-distant-group.md)
 - [The bridge refused an archive with a witness](bridge-refused-witness.md)
 - [A damaged object of the archive raised no alarm](damaged-archive-object.md)
 
