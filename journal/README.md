@@ -20,6 +20,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Outputs after one round trip](stored-hashes.md)
 - [Packets and entries of a distant group](entries-of-a-distant-group.md)
 - [The bridge refused an archive with a witness](bridge-refused-witness.md)
+- [The slots of an earlier leader's requests](inherited-slots.md)
 - [A damaged object of the archive raised no alarm](damaged-archive-object.md)
 
 ### Rules of format 5, which replace earlier entries on their subjects

@@ -47,7 +47,9 @@ func (p *testProcess) Receive(from platform.NodeID, channel platform.Channel, pa
 	p.client.Receive(from, channel, payload)
 }
 
-func (p *testProcess) ReportUnreachable(peer platform.NodeID) { p.client.ReportUnreachable(peer) }
+func (p *testProcess) ReportUnreachable(peer platform.NodeID, _ bool) {
+	p.client.ReportUnreachable(peer)
+}
 
 func (p *testProcess) Flush() {
 	p.client.Flush()

@@ -119,7 +119,7 @@ func TestUnreachableLeaderOfAMinorityCausesNoElection(t *testing.T) {
 		term := c.getStatus(leader).Term
 		c.world.Partition(getNodeIDs(leader), getNodeIDs(followers[:2]...))
 		for _, slot := range followers[:2] {
-			c.getMachine(slot).CallOn(platform.StageLog, func() { c.getProcess(slot).ReportUnreachable(getNodeID(leader)) })
+			c.getMachine(slot).CallOn(platform.StageLog, func() { c.getProcess(slot).ReportUnreachable(getNodeID(leader), true) })
 		}
 		c.requireNever("the term changes", func() bool { return c.getStatus(followers[0]).Term != term || c.findLeader() != leader })
 	})

@@ -152,9 +152,9 @@ func (n *node) connectStages(loop *eventloop.Loop) (stages platform.Stages) {
 	return stages
 }
 
-func (n *node) reportUnreachable(peer platform.NodeID) {
+func (n *node) reportUnreachable(peer platform.NodeID, isRefused bool) {
 	if current := n.instance.Load(); current != nil {
-		current.loop.GetStage(platform.StageLog).Dispatch(func() { current.replica.ReportUnreachable(peer) })
+		current.loop.GetStage(platform.StageLog).Dispatch(func() { current.replica.ReportUnreachable(peer, isRefused) })
 	}
 }
 

@@ -37,8 +37,14 @@ func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payloa
 	}
 }
 
-// ReportUnreachable is consensus.Client.ReportUnreachable. It is called on the log stage.
-func (r *Replica) ReportUnreachable(peer platform.NodeID) { r.consensus.ReportUnreachable(peer) }
+// ReportUnreachable is consensus.Client.ReportUnreachable. isRefused means that no process listens at the peer's address.
+// It is called on the log stage.
+func (r *Replica) ReportUnreachable(peer platform.NodeID, isRefused bool) {
+	r.consensus.ReportUnreachable(peer)
+	if isRefused {
+		r.config.Stages[platform.StageLog].PostTo(platform.StageScheduling, func() { r.scheduling.GetLedgerArchive().RecordRefusal(peer.Slot) })
+	}
+}
 
 // receiveFrame decodes payload, and passes the frames that it makes deliverable to handleFrame.
 func (r *Replica) receiveFrame(
@@ -99,7 +105,7 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, frame *peerpb.Frame) {
 			r.replayer.CheckTask(check)
 		}
 	}
-	if len(frame.AttemptQueries) > 0 && from.Group == r.config.Self.Group {
+	if (len(frame.AttemptQueries) > 0 || frame.QueriesAttemptCounts) && from.Group == r.config.Self.Group {
 		r.reportAttempts(frame.AttemptQueries)
 	}
 	if len(frame.ArchivePoints) > 0 {
@@ -117,7 +123,7 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, frame *peerpb.Frame) {
 // reportAttempts sends the leader what the scheduling stage knows about attempts.
 func (r *Replica) reportAttempts(attempts []*peerpb.AttemptReference) {
 	r.config.Stages[platform.StageState].PostTo(platform.StageScheduling, func() {
-		answer := &peerpb.Frame{AttemptReports: r.scheduling.ReportAttempts(attempts)}
+		answer := &peerpb.Frame{AttemptReports: r.scheduling.ReportAttempts(attempts), AttemptCounts: r.scheduling.ReportAttemptCounts()}
 		r.config.Stages[platform.StageScheduling].PostTo(platform.StageState, func() {
 			r.peers.SendToScheduler(r.config.Self.Group, answer)
 		})

@@ -24,7 +24,12 @@ const (
 )
 
 // ChangeRole implements consensus.Application.
-func (r *Replica) ChangeRole() { r.updateLeadership() }
+func (r *Replica) ChangeRole() {
+	if slot := r.consensus.GetStatus().LeaderSlot; slot != platform.NoSlot && slot != r.config.Self.Slot {
+		r.config.Stages[platform.StageState].PostTo(platform.StageScheduling, func() { r.scheduling.GetLedgerArchive().RecordLeader(slot) })
+	}
+	r.updateLeadership()
+}
 
 // updateLeadership keeps one Leader for the whole of a won term, also through a failed handover: a second
 // one would not know the entries that the first has in flight.

@@ -58,7 +58,7 @@ func startSaturatedCluster(t *testing.T, requestCount int, isReadOnly bool) satu
 	t.Cleanup(server.Close)
 	t.Cleanup(service.releaseRequests)
 	programs := startProgramCluster(t, fetchProgramPath, localcluster.Config{GroupCount: 1, Endpoints: map[string]topology.Endpoint{
-		"once":       {URL: server.URL, ReadOnly: &isReadOnly, MaxConcurrency: testedMaxConcurrency, Timeout: topology.Duration(3 * time.Minute)},
+		"once":       {URL: server.URL, ReadOnly: &isReadOnly, MaxConcurrency: testedMaxConcurrency, Timeout: topology.Duration(10 * time.Minute)},
 		"idempotent": {URL: newProbeServer(t), Idempotent: true},
 	}})
 	h := &harness{T: t, ctx: programs.ctx, cluster: programs.nodes, client: programs.client}
@@ -125,7 +125,15 @@ func TestNewLeaderCountsInheritedRequestsTowardsMaxConcurrency(t *testing.T) {
 	testkit.RequireNoError(t, startSaturatedCluster(t, 2*testedMaxConcurrency, false).checkConcurrencyAcrossFailover())
 }
 
-func TestKnownIssueNewLeaderIgnoresInheritedReadOnlyRequests(t *testing.T) {
+// The endpoint's timeout exceeds that of the test.
+func TestKilledLeaderOccupiesNoSlot(t *testing.T) {
+	t.Parallel()
+	c := startSaturatedCluster(t, 2*testedMaxConcurrency, false)
+	c.programs.killLeader(0)
+	c.waitUntil("the next leader sends the other requests", func() bool { return c.service.changeCount(0) == 2*testedMaxConcurrency })
+}
+
+func TestKnownIssueNewLeaderIgnoresTheReadOnlyRequestsOfAPausedOne(t *testing.T) {
 	t.Parallel()
 	testkit.AllowFailure(t, startSaturatedCluster(t, 2*testedMaxConcurrency, true).checkConcurrencyAcrossFailover())
 }

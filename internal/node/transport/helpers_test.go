@@ -77,7 +77,7 @@ func startNodeOnListener(t testing.TB, cluster *topology.Topology, id platform.N
 				node.deliveries <- delivery{from, message{channel, payload}, release}
 			}
 		},
-		ReportUnreachable: func(peer platform.NodeID) { node.unreachablePeers <- peer },
+		ReportUnreachable: func(peer platform.NodeID, _ bool) { node.unreachablePeers <- peer },
 	})
 	node.Sender = node.NewSender()
 	t.Cleanup(func() { testkit.RequireNoError(t, node.Close()) })

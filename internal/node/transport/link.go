@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
@@ -138,7 +139,7 @@ func (l *link) establishConnection(earlierMessageCount int) {
 	if err != nil {
 		l.transport.logWarning("peer is unreachable", "peer", l.peer.String(), "error", err)
 		if l.isMonitored() && !l.isConnected() {
-			l.transport.config.ReportUnreachable(l.peer)
+			l.transport.config.ReportUnreachable(l.peer, errors.Is(err, syscall.ECONNREFUSED))
 		}
 		contexttime.Sleep(l.transport.ctx, redialInterval)
 	}

@@ -63,7 +63,7 @@ type Config struct {
 	Deliver func(from platform.NodeID, channel platform.Channel, payload []byte, release func())
 	// ReportUnreachable, unless nil, is called after each failed dial to a peer of the own group with which there is no
 	// connection. Such a peer is dialed as soon as its last connection ends. The function must not block.
-	ReportUnreachable func(peer platform.NodeID)
+	ReportUnreachable func(peer platform.NodeID, isRefused bool)
 }
 
 // Transport carries the messages of one node, which each loop sends through its own Sender. It is safe for

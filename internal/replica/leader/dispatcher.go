@@ -315,6 +315,9 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 	for _, received := range frame.FetchAttestations {
 		d.fetches.GetGate().ReceiveAttestation(from.Slot, received)
 	}
+	if frame.AttemptCounts != nil {
+		d.fetches.ReceiveAttemptCounts(from.Slot, frame.AttemptCounts)
+	}
 	for _, report := range frame.AttemptReports {
 		d.fetches.ReceiveReport(report)
 	}

@@ -65,3 +65,14 @@ func (s *SchedulingStage) ReportAttempts(attempts []*peerpb.AttemptReference) (r
 	}
 	return reports
 }
+
+// ReportAttemptCounts answers a later leader's query. It returns nil until this stage has learned that its term has ended.
+func (s *SchedulingStage) ReportAttemptCounts() *peerpb.AttemptCounts {
+	if s.dispatcher != nil {
+		return nil
+	}
+	return s.archive.ReportAttemptCounts()
+}
+
+// GetLedgerArchive returns what outlasts each term.
+func (s *SchedulingStage) GetLedgerArchive() *fetches.LedgerArchive { return s.archive }

@@ -171,7 +171,7 @@ func (w *World) RecordDisconnect(first, second platform.NodeID) {
 // ConnectionObserver is an optional interface of a Process.
 type ConnectionObserver interface {
 	// ReportUnreachable is called on the log stage when a peer of the own group refuses a connection.
-	ReportUnreachable(peer platform.NodeID)
+	ReportUnreachable(peer platform.NodeID, isRefused bool)
 }
 
 // ReportUnreachable makes a node refuse one connection of each peer in its group, behind its messages in flight. A crash
@@ -185,7 +185,7 @@ func (w *World) ReportUnreachable(id platform.NodeID) {
 		}
 		p := peer.process
 		p.scheduleCallback(w.drawArrivalTime(source.getLink(peer), Message{})-w.now, func() {
-			p.stages[platform.StageLog].deliverEvent(func() { observer.ReportUnreachable(id) })
+			p.stages[platform.StageLog].deliverEvent(func() { observer.ReportUnreachable(id, true) })
 		})
 	}
 }

@@ -38,7 +38,7 @@ func (f *Scheduler) resumeArchivedJobs() {
 // It does not for an endpoint that is not idempotent, because a crash leaves each of its claims in doubt, or that has
 // recently failed.
 func (q *endpointQueue) countSlotUsers(endpoint *platform.Endpoint) int {
-	count := q.getStartedCount() + q.inheritedSlotCount
+	count := q.getStartedCount() + q.countInheritedSlots()
 	if !endpoint.Idempotent || q.gate.window < endpoint.MaxConcurrency {
 		return count
 	}

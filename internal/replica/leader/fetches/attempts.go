@@ -76,6 +76,7 @@ func (f *Scheduler) beginAttempt(attempt *fetchAttempt) {
 	if job := attempt.job; job.ownsClaim && !job.isOperationEnded {
 		attempt.entry = f.ledger.addAttempt(job, f.Loop.Now()+attempt.timeout)
 	}
+	attempt.job.queue.begunCount++
 	f.Fetcher.Fetch(attempt.request, attempt.done)
 }
 
@@ -100,9 +101,11 @@ func (f *Scheduler) newAttempt(lease *platform.Lease) *fetchAttempt {
 			attempt.entry.result, attempt.entry = new(result), nil
 		}
 		if f.Term.HasEnded() {
+			f.Archive.addAttemptCount(attempt.job.queue.name, -1)
 			return
 		}
 		attempt.job.attempt = nil
+		attempt.job.queue.begunCount--
 		attempt.job.queue.usedSlotCount--
 		f.updateGate(attempt.job, result)
 		f.handleResult(attempt.job, result, attempt.publicKeys)

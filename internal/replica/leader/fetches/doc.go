@@ -24,7 +24,7 @@
 // So Apply knows whether an attempt is in flight, and whether one may have been processed. Of a read-only request it
 // learns only the first failure. A node finishes its attempts after its term. The next leader asks it for their results,
 // and counts them as lost if it has restarted or is silent for the endpoint's timeout (0.5 s if idempotent).
-// Each occupies a slot of max_concurrency until that answer, or the endpoint's timeout.
+// inherited_slots.go has the rules for their slots of max_concurrency.
 //
 // A leader sends only under a lease that a majority renews: four round trips, from 0.75 to 1.5 s. Votes report the leases
 // that may remain. A new leader serves at once, but inherited fetches, and the deadlines of their transactions, wait until those have

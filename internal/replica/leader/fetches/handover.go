@@ -33,7 +33,7 @@ type inheritedClaims struct {
 
 func (f *Scheduler) inheritClaim(job *Job) {
 	f.ownClaim(job)
-	job.queue.inheritedSlotCount++
+	f.assumeInheritedAttempt(job.queue, getClaimantSlot(job.Claimant))
 	claims := &f.inherited[getClaimantSlot(job.Claimant)]
 	claims.jobs, claims.lastContactTime, job.awaitsReport = append(claims.jobs, job), f.Loop.Now(), true
 }
@@ -63,9 +63,6 @@ func (f *Scheduler) expireClaims(claims *inheritedClaims) {
 	claims.jobs = slices.DeleteFunc(claims.jobs, func(job *Job) bool {
 		if job.awaitsReport && (job.isOperationEnded || silence >= minClaimantTimeout) {
 			if endpoint := f.getEndpoint(job.queue.name); job.isOperationEnded || endpoint.Idempotent || silence >= endpoint.Timeout {
-				// A claimant that is only paused still has the attempt in flight.
-				queue := job.queue
-				f.Term.ScheduleCallback(max(0, endpoint.Timeout-silence), func() { queue.inheritedSlotCount-- })
 				f.completeInheritedAttempt(job, lostWithLeader)
 			}
 		}
@@ -100,7 +97,6 @@ func (f *Scheduler) ReceiveReport(report *peerpb.AttemptReport) {
 	}
 	f.inherited[getClaimantSlot(job.Claimant)].lastContactTime = f.Loop.Now()
 	if !report.IsInFlight {
-		job.queue.inheritedSlotCount--
 		f.completeInheritedAttempt(job, convertReport(report))
 	}
 }
@@ -154,14 +150,22 @@ func (l *attemptLedger) addAttempt(job *Job, deadline time.Duration) *ledgerEntr
 	return entry
 }
 
-// LedgerArchive holds the ledgers of a replica's ended terms.
+// LedgerArchive holds what a replica knows about the attempts of ended terms.
 type LedgerArchive struct {
 	loop    platform.Loop
 	ledgers []*attemptLedger
+	// attemptCounts has the replica's own that are in flight.
+	attemptCounts []*peerpb.AttemptCounts_Endpoint
+	// lastLeaderSlot is platform.NoSlot unless another node has led last.
+	lastLeaderSlot int
+	// isStopped is set for each slot whose process has ended since it last led.
+	isStopped [platform.GroupSize]bool
 }
 
 // NewLedgerArchive returns an empty archive.
-func NewLedgerArchive(loop platform.Loop) *LedgerArchive { return &LedgerArchive{loop: loop} }
+func NewLedgerArchive(loop platform.Loop) *LedgerArchive {
+	return &LedgerArchive{loop: loop, lastLeaderSlot: platform.NoSlot}
+}
 
 // addLedger ignores nil.
 func (a *LedgerArchive) addLedger(ledger *attemptLedger) {

@@ -80,7 +80,9 @@ type Scheduler struct {
 	// ledger is nil until the first claim. inherited is indexed by the slot of the claimant.
 	ledger    *attemptLedger
 	inherited [platform.GroupSize]inheritedClaims
-	held      heldRequests
+	// slotHolders is indexed by slot too.
+	slotHolders [platform.GroupSize]slotHolder
+	held        heldRequests
 	// deferredJobs are inherited and unclaimed, and wait until the lease is exclusive.
 	deferredJobs      fifo.Queue[*Job]
 	deferredDeadlines []inheritedDeadline
@@ -113,9 +115,11 @@ type endpointQueue struct {
 	// claimed holds the jobs whose claim is granted and that wait for a slot.
 	claimed            fifo.Queue[*Job]
 	proposedClaimCount int
-	// inheritedSlotCount counts the attempts that earlier leaders may have in flight.
-	usedSlotCount, inheritedSlotCount int
-	faults                            [EndpointFaultCount]faultSeries
+	// begunCount is the part of usedSlotCount that the Fetcher has.
+	usedSlotCount, begunCount int
+	// inheritedSlotCounts has the attempts of earlier terms that each node may have in flight.
+	inheritedSlotCounts [platform.GroupSize]int
+	faults              [EndpointFaultCount]faultSeries
 	// stalledCount counts the jobs whose fetchRetry has isStalled, and unverifiedCount those with an unverifiedReply.
 	stalledCount, unverifiedCount int
 	// lacksKeyRetention is set if waitForKeyRetention has recorded the last EndpointMissing.
@@ -127,7 +131,7 @@ func (q *endpointQueue) getStartedCount() int {
 	return q.proposedClaimCount + q.unreleased.Len() + q.claimed.Len() + q.usedSlotCount
 }
 
-func (q *endpointQueue) countInFlight() int { return q.usedSlotCount + q.inheritedSlotCount }
+func (q *endpointQueue) countInFlight() int { return q.usedSlotCount + q.countInheritedSlots() }
 
 // Job is one pending fetch. It is in the gate, or in exactly one queue, timer, claim, attempt or inheritedClaims.
 type Job struct {
@@ -167,6 +171,9 @@ func New(config Config, gate attestation.FetchGateConfig[*Job]) *Scheduler {
 	gate.StartJob, gate.EndJob = f.queueFreshJob, f.endJob
 	f.gate = attestation.NewFetchGate(gate)
 	f.updateConfiguration()
+	for slot := range f.slotHolders {
+		f.slotHolders[slot].lastContactTime = f.Loop.Now()
+	}
 	return f
 }
 
@@ -298,6 +305,9 @@ func (f *Scheduler) takeOverFetch(fetch *stateview.Fetch) {
 		job.needsAttestation = true
 		f.inheritClaim(job)
 	} else {
+		if job.IsReadOnly {
+			f.assumeInheritedAttempt(job.queue, f.Archive.lastLeaderSlot)
+		}
 		f.deferredJobs.Push(job)
 		f.resumeAfterEarlierLeases()
 	}
@@ -363,6 +373,7 @@ func (f *Scheduler) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 
 // HandleTick runs the timeouts.
 func (f *Scheduler) HandleTick(now time.Duration) {
+	f.updateInheritedSlots(now)
 	if f.resumeAfterEarlierLeases() {
 		f.queryClaimants()
 	}
@@ -489,6 +500,10 @@ func (f *Scheduler) endJob(job *Job) {
 func (f *Scheduler) EndTerm() {
 	f.revokeAttempts()
 	f.Archive.addLedger(f.ledger)
+	f.Archive.lastLeaderSlot = platform.NoSlot
+	for _, queue := range f.endpoints {
+		f.Archive.addAttemptCount(queue.name, queue.begunCount)
+	}
 	for _, call := range f.uncheckedCalls {
 		call.done(nil)
 	}
