@@ -3,6 +3,7 @@ package endtoend
 import (
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,15 +14,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-func TestRenewalRetiresThePreviousCertificate(t *testing.T) {
-	t.Parallel()
-	h := startCluster(t, localcluster.Config{Secure: true})
-	renewed, directory := platform.NodeID{Slot: 4}, h.cluster.GetCredentialsDirectory()
-	previous, err := credentials.LoadNode(credentials.GetNodeDirectory(directory, renewed), h.cluster.GetTopology().ClusterID, renewed)
+// newCertificateProbe returns a function that counts the nodes which accept the present certificate of owner in directory.
+func (h *harness) newCertificateProbe(directory string, owner platform.NodeID) (countAcceptingNodes func() int) {
+	loaded, err := credentials.LoadNode(credentials.GetNodeDirectory(directory, owner), h.cluster.GetTopology().ClusterID, owner)
 	h.requireNoError(err)
-	caller := &http.Client{Transport: &http.Transport{TLSClientConfig: previous.NewMutualTLSConfig()}}
-	defer caller.CloseIdleConnections()
-	countAcceptingNodes := func() (count int) {
+	caller := &http.Client{Transport: &http.Transport{TLSClientConfig: loaded.NewMutualTLSConfig()}}
+	h.Cleanup(caller.CloseIdleConnections)
+	return func() (count int) {
 		for _, id := range h.cluster.GetTopology().ListNodeIDs() {
 			response, err := caller.Post(h.cluster.GetBaseURL(id)+registryPath+"ListEntries", "application/json", strings.NewReader("{}"))
 			if err != nil {
@@ -35,6 +34,27 @@ func TestRenewalRetiresThePreviousCertificate(t *testing.T) {
 		}
 		return count
 	}
+}
+
+func TestExpiredCertificateGivesNoAccess(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{Secure: true})
+	// No node runs with the certificate in the copy, and it is the latest of its slot, so nothing retires it.
+	owner, directory := platform.NodeID{Slot: 4}, t.TempDir()
+	h.requireNoError(os.CopyFS(directory, os.DirFS(h.cluster.GetCredentialsDirectory())))
+	issueCertificate := func(lifetime string) (countAcceptingNodes func() int) {
+		requireCommand(t, true, "Renewed", "credentials", "renew", "--topology", h.cluster.GetTopologyPath(), "--credentials", directory, "--lifetime", lifetime, owner.String())
+		return h.newCertificateProbe(directory, owner)
+	}
+	countForExpired, countForValid := issueCertificate("1s"), issueCertificate("1h")
+	h.waitUntil("only the valid certificate is accepted", func() bool { return countForExpired() == 0 && countForValid() == platform.GroupSize })
+}
+
+func TestRenewalRetiresThePreviousCertificate(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{Secure: true})
+	renewed, directory := platform.NodeID{Slot: 4}, h.cluster.GetCredentialsDirectory()
+	countAcceptingNodes := h.newCertificateProbe(directory, renewed)
 	h.waitUntil("every node accepts the certificate", func() bool { return countAcceptingNodes() == platform.GroupSize })
 	for _, address := range h.cluster.GetClientAddresses() {
 		h.waitForClusterStatus(address, "the node has connections to its peers", isClusterHealthy)

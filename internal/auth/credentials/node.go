@@ -79,12 +79,12 @@ func (n *Node) ReloadCertificate() error {
 	return nil
 }
 
-// verifyCertificate returns an error unless the authority has issued certificate to a node, and it is not retired.
+// verifyCertificate returns an error unless the authority has issued certificate to a node, and it is neither retired nor expired.
 func (n *Node) verifyCertificate(certificate *x509.Certificate) error {
 	return cmp.Or(n.verifyIssuer(certificate), n.CheckCertificate(certificate))
 }
 
-// verifyIssuer ignores dates, because a node with a wrong clock learns the time only from its peers.
+// verifyIssuer leaves dates to CheckCertificate, because a node with a wrong clock learns the time only from its peers.
 func (n *Node) verifyIssuer(certificate *x509.Certificate) error {
 	_, err := certificate.Verify(x509.VerifyOptions{Roots: n.authorities, DNSName: nodeServerName, CurrentTime: certificate.NotAfter})
 	if err != nil {
@@ -130,7 +130,7 @@ func (n *Node) NewAnonymousTLSConfig() *tls.Config {
 }
 
 // NewAPIServerTLSConfig returns the configuration of the client port. A connection has a peer
-// certificate only if it comes from a node of the cluster. That may be retired: the server must call CheckCertificate
+// certificate only if it comes from a node of the cluster. That may be retired or expired: the server must call CheckCertificate
 // for each request, whose answer can state the reason.
 func (n *Node) NewAPIServerTLSConfig() *tls.Config {
 	forClients, forNodes := n.newTLSConfig(), n.NewMutualTLSConfig()

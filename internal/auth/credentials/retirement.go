@@ -17,9 +17,11 @@ const certificatePrefix = "certificate/"
 // Registry is the part of the cluster registry that a Node uses.
 type Registry interface {
 	FindEntry(name string) *reprisev1.RegistryEntry
+	// HasMajorityReached is false until a majority of the group has reported its clocks.
+	HasMajorityReached(time.Time) bool
 }
 
-// SetRegistry makes n refuse retired certificates.
+// SetRegistry makes n refuse retired and expired certificates.
 func (n *Node) SetRegistry(registry Registry) { n.registry.Store(&registry) }
 
 // getGeneration returns the number that orders the certificates of a slot. Those of format versions 2 to 4 have
@@ -47,8 +49,16 @@ func (n *Node) NewCertificateEntry() *reprisev1.RegistryEntry {
 	return &reprisev1.RegistryEntry{Name: n.entryPrefix + n.self.String(), Revision: getGeneration(n.certificate.Load().Leaf)}
 }
 
-// CheckCertificate returns an error if a verified certificate belongs to no node of the cluster, or is retired.
+// CheckCertificate returns an error if a verified certificate belongs to no node of the cluster, is retired, or has expired.
 func (n *Node) CheckCertificate(certificate *x509.Certificate) error {
+	if registry := n.registry.Load(); registry != nil && (*registry).HasMajorityReached(certificate.NotAfter) {
+		return fmt.Errorf("the certificate of %s has expired at %s; run 'reprise credentials renew'",
+			certificate.Subject.CommonName, certificate.NotAfter.UTC().Format(time.RFC3339))
+	}
+	return n.checkRetirement(certificate)
+}
+
+func (n *Node) checkRetirement(certificate *x509.Certificate) error {
 	id, err := parseNodeID(certificate, n.clusterID)
 	registry := n.registry.Load()
 	if err != nil || registry == nil {
@@ -60,8 +70,8 @@ func (n *Node) CheckCertificate(certificate *x509.Certificate) error {
 	return nil
 }
 
-// CheckOwnCertificate is CheckCertificate for the certificate in use.
-func (n *Node) CheckOwnCertificate() error { return n.CheckCertificate(n.certificate.Load().Leaf) }
+// CheckOwnCertificate returns an error if the certificate in use is retired.
+func (n *Node) CheckOwnCertificate() error { return n.checkRetirement(n.certificate.Load().Leaf) }
 
 // FindCertificateEntry returns the registry's entry for the slot of a verified certificate, or nil.
 func (n *Node) FindCertificateEntry(certificate *x509.Certificate) *reprisev1.RegistryEntry {

@@ -60,3 +60,8 @@ func (r *Registry) GetTime() time.Time {
 	}
 	return now
 }
+
+// HasMajorityReached reports whether a majority of the group's clocks is known to have passed moment.
+func (r *Registry) HasMajorityReached(moment time.Time) bool {
+	return r.reachedMicros.Load() > max(0, moment.UnixMicro())
+}

@@ -224,7 +224,7 @@ func (a *authenticator) watchToken(ctx context.Context, claims *token.Claims, ca
 	}
 }
 
-// watchCertificate calls cancel when a node's certificate is retired.
+// watchCertificate calls cancel when a node's certificate is retired or expires.
 func (a *authenticator) watchCertificate(ctx context.Context, certificate *x509.Certificate, cancel context.CancelCauseFunc) {
 	for {
 		changed := a.registry.GetChangeSignal()
@@ -236,6 +236,7 @@ func (a *authenticator) watchCertificate(ctx context.Context, certificate *x509.
 		case <-ctx.Done():
 			return
 		case <-changed:
+		case <-time.After(max(time.Second, certificate.NotAfter.Sub(a.registry.GetTime()))):
 		}
 	}
 }
