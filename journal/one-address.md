@@ -17,5 +17,4 @@ All 3,000 starts and their waits now pass a real nginx. Lists and descriptions l
 **What failed.** The relay first streamed request bodies with `EnableFullDuplex`. If it answered without having read one, `net/http` panicked with
 "invalid concurrent Body.Read call". It now reads the body first, within a pool's limit.
 
-**Open.** The bridge has no relay, so the upgrade to format version 5 needs the nodes' addresses. Any token can fill the 128 MiB for the incomplete
-uploads of callers other than administrators, for 30 s at a time.
+**Open.** The bridge has no relay, so the upgrade to format version 5 needs the nodes' addresses.

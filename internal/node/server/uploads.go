@@ -37,6 +37,7 @@ type uploadStore struct {
 type uploadKey struct{ authorization, id string }
 
 type upload struct {
+	subject   string
 	parts     net.Buffers
 	byteCount int64
 	share     *poolShare
@@ -62,11 +63,12 @@ func (s *uploadStore) takeUpload(request *http.Request) (*upload, error) {
 	defer s.mutex.Unlock()
 	found := s.uploads[key]
 	if found == nil && offset == "0" {
-		share := &poolShare{pool: s.clientPool}
-		if getCaller(request.Context()).scopes.AllowsAll(token.Administer) {
-			share.pool = s.administratorPool
+		origin := getCaller(request.Context())
+		created := &upload{subject: origin.subject, share: &poolShare{pool: s.clientPool}}
+		if origin.scopes.AllowsAll(token.Administer) {
+			created.share.pool = s.administratorPool
 		}
-		return &upload{share: share}, share.addCharge(1, 0)
+		return created, s.addChargeLocked(created, 1, 0)
 	}
 	if found == nil || strconv.FormatInt(found.byteCount, 10) != offset || !found.expiry.Stop() {
 		return nil, rpc.EncodeError(reprisev1.NewError(rpc.Unavailable,
@@ -74,6 +76,45 @@ func (s *uploadStore) takeUpload(request *http.Request) (*upload, error) {
 	}
 	delete(s.uploads, key)
 	return found, nil
+}
+
+// addChargeLocked makes room at the expense of the subject that occupies most of the pool, unless that is the subject of
+// current. So a subject that leaves uploads incomplete displaces only its own.
+func (s *uploadStore) addChargeLocked(current *upload, requestCount, byteCount int64) error {
+	for {
+		err := current.share.addCharge(requestCount, byteCount)
+		if err == nil || !s.evictUploadLocked(current) {
+			return err
+		}
+	}
+}
+
+// evictUploadLocked reports whether another subject has more than that of current.
+func (s *uploadStore) evictUploadLocked(current *upload) bool {
+	pool := current.share.pool
+	getWeight := func(u *upload) int64 {
+		return max(u.byteCount+int64(len(u.parts))*partOverheadBytes, pool.maxBytes/pool.maxRequests)
+	}
+	weights := map[string]int64{current.subject: getWeight(current)}
+	for _, stored := range s.uploads {
+		if stored.share.pool == pool {
+			weights[stored.subject] += getWeight(stored)
+		}
+	}
+	var victimKey uploadKey
+	victim := current
+	for key, stored := range s.uploads {
+		if stored.share.pool == pool && weights[stored.subject] > weights[victim.subject] {
+			victimKey, victim = key, stored
+		}
+	}
+	if victim == current {
+		return false
+	}
+	victim.expiry.Stop()
+	victim.share.releaseCharges()
+	delete(s.uploads, victimKey)
+	return true
 }
 
 func (s *uploadStore) storeUpload(key uploadKey, stored *upload) {
@@ -90,7 +131,7 @@ func (s *uploadStore) storeUpload(key uploadKey, stored *upload) {
 	})
 }
 
-func (u *upload) addPart(body io.Reader) error {
+func (s *uploadStore) addPart(u *upload, body io.Reader) error {
 	part, err := io.ReadAll(body)
 	if err != nil {
 		return err
@@ -99,7 +140,9 @@ func (u *upload) addPart(body io.Reader) error {
 	if err := checkBodySize(u.byteCount, u.share.pool.maxBodyBytes); err != nil {
 		return err
 	}
-	return u.share.addCharge(0, int64(len(part))+partOverheadBytes)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.addChargeLocked(u, 0, int64(len(part))+partOverheadBytes)
 }
 
 // ServeHTTP stores one part.
@@ -109,7 +152,7 @@ func (s *uploadStore) ServeHTTP(response http.ResponseWriter, request *http.Requ
 		refuseRequest(response, request, err, limits.MaxRequestBytes)
 		return
 	}
-	if err := current.addPart(request.Body); err != nil {
+	if err := s.addPart(current, request.Body); err != nil {
 		current.share.releaseCharges()
 		_ = errorWriter.Write(response, request, err)
 		return
