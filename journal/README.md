@@ -17,6 +17,11 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Limits of waits, cancellations and replay that have no fix](limits-without-a-fix.md)
 - [A server that processes a stream beyond its GOAWAY](streams-beyond-goaway.md)
 - [A reused term hid lost commits](reused-term.md)
+- [An expired node certificate kept its access](expired-node-certificate.md)
+- [One token's incomplete uploads displaced all others](incomplete-uploads.md)
+- [A signature does not cover a program's headers](unsigned-request-headers.md)
+- [What a node cannot fix for earlier executables and lost map values](limits-of-earlier-releases.md)
+- [A stale `failed` followed a processed retry](stale-failed-resolution.md)
 - [Outputs after one round trip](stored-hashes.md)
 - [Packets and entries of a distant group](entries-of-a-distant-group.md)
 - [The bridge refused an archive with a witness](bridge-refused-witness.md)

@@ -264,6 +264,8 @@ func (v *verification) checkSignatures() {
 			v.checkUnsignedValue(subject, "converted to UTF-8 from the signed bytes", choice)
 		case httprequest.Decode(request.Body).ReadsResponse:
 			v.checkUnsignedValue(subject, "read with its unsigned status and headers", choice)
+		case len(httprequest.Decode(request.Body).Headers) > 0:
+			v.checkUnsignedValue(subject, "requested with unsigned headers", choice)
 		default:
 			v.addCheck("signature", true, "%s: %s", subject, choice.Value)
 		}

@@ -5,12 +5,15 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -34,6 +37,10 @@ func newSettledFile(t testing.TB) *File {
 	reply := []byte(`{"price":10}`)
 	message := signing.AppendSignedMessage(nil, signing.NewIdempotencyKey("cluster", "c-1", 2, 0), x.Operations[2].Body, reply)
 	x.Answer(2, &programpb.Choice{Number: 200, Value: reply, Signature: ed25519.Sign(privateKey, message)})
+	return newCommittedFile(t, x)
+}
+
+func newCommittedFile(t testing.TB, x *executiontest.Transaction) *File {
 	task := x.Tasks[len(x.Tasks)-1]
 	file, err := NewFile("cluster", client.Transaction{ID: "c-1", Status: client.StatusCommitted, Audit: &reprisev1.Audit{
 		Program: task.Name, Deployment: "00", Input: apipayload.New(task.Input), Record: task.Record, Completion: x.LastStep.Completion,
@@ -113,6 +120,29 @@ func TestVerifyReportsEachTampering(t *testing.T) {
 		}
 		if strings.Join(failedNames, " ") != test.expectedChecks || !strings.Contains(fmt.Sprint(checks), test.expectedText) {
 			t.Errorf("%s: checks are %v, expected failures of %q and the text %q", name, checks, test.expectedChecks, test.expectedText)
+		}
+	}
+}
+
+// The service's signature is the same for every value of the header, so it cannot show which price was requested.
+func TestSignatureProvesNoReplyToARequestWithHeaders(t *testing.T) {
+	prices := reprise.NewEndpoint[struct{}, int]("prices")
+	runtime := execution.NewRuntime(reprise.NewProgram("quote", func(tx *reprise.Tx, currency string) (int, error) {
+		return prices.WithHeader("X-Currency", currency).Fetch(tx, struct{}{})
+	}))
+	verifier, err := signing.NewVerifier([]string{base64.StdEncoding.EncodeToString(privateKey.Public().(ed25519.PublicKey))})
+	testkit.RequireNoError(t, err)
+	x := executiontest.Start(t, runtime, "c-1", "quote", "EUR")
+	signedRequest := httprequest.Request{Headers: httprequest.NewHeaders(map[string]string{"X-Currency": "JPY"}), Body: []byte("{}")}
+	message := signing.AppendSignedMessage(nil, signing.NewIdempotencyKey("cluster", "c-1", 0, 0), signedRequest.Encode(), []byte("1500"))
+	x.Answer(0, &programpb.Choice{Number: 200, Value: []byte("1500"), Signature: ed25519.Sign(privateKey, message)})
+	file := newCommittedFile(t, x)
+	for _, trustedHash := range []string{"", file.Hash} {
+		checks, err := Verify(file, func(task *programpb.Task) (*programpb.TaskResult, error) { return runtime.Execute(task), nil },
+			Trust{Hash: trustedHash, Verifiers: map[string]*signing.Verifier{"prices": verifier}})
+		testkit.RequireNoError(t, err)
+		if hasFailed := slices.ContainsFunc(checks, func(check Check) bool { return check.Failed }); hasFailed != (trustedHash == "") {
+			t.Errorf("the checks with the trusted hash %q are %v, expected a failure only without one", trustedHash, checks)
 		}
 	}
 }
