@@ -10,7 +10,7 @@ and the tunnels double all of it. The other 15,000 segments belong to chunks, of
 
 ## What each change gained
 
-The count is that of `TestMessagesOfALoadedDistantLeader`, in virtual time. The latencies are three alternating runs on 12 groups at 7,500/s. Only those of one row are comparable.
+The count is that of a simulated leader at 5,000 starts/s with one seed; other seeds differed by up to a quarter, so it became no test. The latencies are three alternating runs on 12 groups at 7,500/s. Only those of one row are comparable.
 
 | Change | Messages per second | p50 / p99 before, ms | After |
 |---|---|---|---|

@@ -81,3 +81,33 @@ func TestQueuePanicsForEntryThatItHasNotProposed(t *testing.T) {
 	}()
 	q.handleApplied([]byte("other"))
 }
+
+func TestOnlyADistantGroupSpacesItsEntriesByTheirDelay(t *testing.T) {
+	const interval, step = 2 * time.Millisecond, 100 * time.Microsecond
+	for _, test := range []struct {
+		isDistant                  bool
+		applyDelay, expectedPeriod time.Duration
+	}{
+		{false, 5 * time.Millisecond, interval},
+		{true, time.Millisecond, interval},
+		{true, 5 * time.Millisecond, 2 * interval},
+	} {
+		loop := &leadertest.ManualLoop{}
+		q := NewQueue(loop, interval)
+		q.SetDistant(test.isDistant)
+		for ; loop.Time < 4*time.Second; loop.Time += step {
+			for q.GetCommitDelay() >= test.applyDelay {
+				q.committedCount++
+				q.handleApplied(nil)
+			}
+			for range 8 {
+				q.ReserveEntry(0)
+			}
+			takeEntries(q)
+		}
+		_, entryCount := q.GetProposalCounts()
+		if period := loop.Time / time.Duration(entryCount); (period - test.expectedPeriod).Abs() > step {
+			t.Errorf("%+v: the entries are %v apart", test, period)
+		}
+	}
+}
