@@ -229,14 +229,14 @@ func (r *rewrite) applyMoves() {
 }
 
 func (r *rewrite) applyMove(m move, target location) {
-	switch t := r.table; {
+	switch t, rowBytes := r.table, r.target.GetRowSize(target.getRowIndex()); {
 	case r.isSpill() && t.index.tryDelete(m.key, uint64(m.source)):
 		t.obsolete = append(t.obsolete, handle(m.source))
-		t.indexedBytes -= r.target.GetRowSize(target.getRowIndex())
+		t.indexedBytes -= rowBytes
 		t.disk.index.insertEntry(m.key, target)
-		t.disk.setLive(target, true)
+		t.disk.setLive(target, rowBytes, true)
 	case !r.isSpill() && t.disk.index.moveEntry(m.key, location(m.source), target):
-		t.disk.setLive(location(m.source), false)
-		t.disk.setLive(target, true)
+		t.disk.setLive(location(m.source), rowBytes, false)
+		t.disk.setLive(target, rowBytes, true)
 	}
 }

@@ -176,7 +176,7 @@ func (t *CellTable) Delete(taken Cell) {
 	}
 	t.count, t.hash, t.liveBytes = t.count-1, t.hash-taken.hash, t.liveBytes-int(taken.size)
 	if taken.isOnDisk {
-		t.disk.setLive(location(taken.handle), false)
+		t.disk.setLive(location(taken.handle), int(taken.size), false)
 		return
 	}
 	class, _ := getSizeClass(int(taken.size))
@@ -190,6 +190,14 @@ func (t *CellTable) Delete(taken Cell) {
 
 // GetKeyRegion returns the memory of the index entry of key.
 func (t *CellTable) GetKeyRegion(key uint64) Region { return t.index.GetRegion(key) }
+
+// GetDeletionRegion returns the memory that Delete and Put write for a taken cell.
+func (t *CellTable) GetDeletionRegion(taken Cell) (region Region) {
+	if taken.isOnDisk {
+		region = t.disk.getLiveRegion(location(taken.handle))
+	}
+	return region
+}
 
 // GetDirectoryRegion returns the memory that GetKeyRegion reads.
 func (t *CellTable) GetDirectoryRegion() Region { return t.index.GetDirectoryRegion() }

@@ -37,16 +37,16 @@ type cellFile struct {
 	hasOnlyTakenCells bool
 }
 
-// setLive changes the state of a row.
-func (f *cellFile) setLive(rowIndex int, isLive bool) {
+// setLive changes the state of a row of rowBytes.
+func (f *cellFile) setLive(rowIndex, rowBytes int, isLive bool) {
 	if f.live.isSet(rowIndex) == isLive {
 		panic(fmt.Errorf("%w: the liveness of row %d of segment %s is already %t", platform.ErrDamagedMemory, rowIndex, f.GetName(), isLive))
 	}
 	f.live[rowIndex/64] ^= 1 << (rowIndex % 64)
 	if isLive {
-		f.liveCount, f.liveBytes = f.liveCount+1, f.liveBytes+f.GetRowSize(rowIndex)
+		f.liveCount, f.liveBytes = f.liveCount+1, f.liveBytes+rowBytes
 	} else {
-		f.liveCount, f.liveBytes = f.liveCount-1, f.liveBytes-f.GetRowSize(rowIndex)
+		f.liveCount, f.liveBytes = f.liveCount-1, f.liveBytes-rowBytes
 	}
 }
 
@@ -126,11 +126,15 @@ func (d *diskCells) addFile(opened *rowstore.Segment) *cellFile {
 	return d.files[slot]
 }
 
-func (d *diskCells) setLive(target location, isLive bool) {
+func (d *diskCells) setLive(target location, rowBytes int, isLive bool) {
 	file := d.files[target.getSlot()]
 	d.count, d.liveBytes = d.count-file.liveCount, d.liveBytes-file.liveBytes
-	file.setLive(target.getRowIndex(), isLive)
+	file.setLive(target.getRowIndex(), rowBytes, isLive)
 	d.count, d.liveBytes = d.count+file.liveCount, d.liveBytes+file.liveBytes
+}
+
+func (d *diskCells) getLiveRegion(target location) Region {
+	return GetRegion(&d.files[target.getSlot()].live[target.getRowIndex()/64])
 }
 
 func (d *diskCells) getRecentRow(source location) *recentRow {
@@ -232,7 +236,6 @@ func (d *diskCells) prefetchCells(keys []uint64, queue *PrefetchQueue) {
 		}
 		sources = append(sources, source)
 		file := d.files[source.getSlot()]
-		queue.Add(GetRegion(&file.live[source.getRowIndex()/64]))
 		queue.Add(GetSliceRegion(file.GetOffsetMemory(source.getRowIndex())))
 		queue.Add(GetRegion(d.getRecentRow(source)))
 		if read := d.pendingReads[source]; read != nil {

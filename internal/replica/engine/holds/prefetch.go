@@ -30,6 +30,7 @@ func (s *State) PrefetchHeaders() {
 func (s *State) PrefetchBodies() {
 	s.participations.PrefetchCells()
 	for _, p := range s.participations.Prefetched {
+		s.participations.AddDeletionPrefetch(&s.Prefetches, p)
 		for _, h := range tables.GetFirstElements(p.Holds) {
 			s.Prefetches.Add(memory.GetSliceRegion(h.Address))
 		}

@@ -106,6 +106,7 @@ func (s *State) PrefetchOutcomes() {
 	for _, t := range s.transactions.Prefetched {
 		if t.Phase == phaseFinished {
 			s.Prefetches.Add(memory.GetSliceRegion(t.Ending.Completion))
+			s.transactions.AddDeletionPrefetch(&s.Prefetches, t)
 		}
 	}
 	s.Prefetches.Flush()

@@ -480,6 +480,11 @@ func (t *RecordTable[T, P]) PrefetchCells() {
 	t.prefetchedKeys = t.prefetchedKeys[:0]
 }
 
+// AddDeletionPrefetch queues the memory that DeleteRecord writes outside record.
+func (t *RecordTable[T, P]) AddDeletionPrefetch(queue *memory.PrefetchQueue, record P) {
+	queue.Add(t.Cells.GetDeletionRegion(castToHeader(record).cell))
+}
+
 // EndCommandAndReuse is for a table whose records no result points to.
 func (t *RecordTable[T, P]) EndCommandAndReuse() {
 	if len(t.touched) > 0 {
