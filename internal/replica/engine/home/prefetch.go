@@ -155,30 +155,47 @@ func (t *Transaction) prefetchSummary(queue *memory.PrefetchQueue) {
 
 // VisitTransactions is slices.All for a list of a Result. It prefetches the transactions.
 func VisitTransactions(transactions []*Transaction) iter.Seq2[int, *Transaction] {
-	return visitPrefetched(transactions, (*Transaction).prefetchSummary, (*Transaction).prefetchContent)
+	return visitPrefetched(transactions, prefetchTransactions)
+}
+
+func prefetchTransactions(batch []*Transaction) {
+	var queue memory.PrefetchQueue
+	for _, t := range batch {
+		t.prefetchSummary(&queue)
+	}
+	queue.Flush()
+	for _, t := range batch {
+		t.prefetchContent(&queue)
+	}
+	queue.Flush()
 }
 
 // VisitFetches is like VisitTransactions.
 func VisitFetches(fetches []Fetch) iter.Seq2[int, Fetch] {
-	return visitPrefetched(fetches, func(f Fetch, queue *memory.PrefetchQueue) {
-		f.Transaction.prefetchSummary(queue)
-		queue.Add(memory.GetRegion(f.Operation))
-	}, func(f Fetch, queue *memory.PrefetchQueue) {
-		f.Transaction.prefetchContent(queue)
-		queue.Add(memory.GetSliceRegion(f.Operation.Body))
-	})
+	return visitPrefetched(fetches, prefetchFetches)
 }
 
-// visitPrefetched passes each batch of elements to every one of prefetches before it yields them.
-func visitPrefetched[T any](elements []T, prefetches ...func(T, *memory.PrefetchQueue)) iter.Seq2[int, T] {
+func prefetchFetches(batch []Fetch) {
+	var queue memory.PrefetchQueue
+	for _, f := range batch {
+		f.Transaction.prefetchSummary(&queue)
+		queue.Add(memory.GetRegion(f.Operation))
+	}
+	queue.Flush()
+	for _, f := range batch {
+		f.Transaction.prefetchContent(&queue)
+		queue.Add(memory.GetSliceRegion(f.Operation.Body))
+	}
+	queue.Flush()
+}
+
+// visitPrefetched passes each batch of elements to prefetch before it yields them. It has no queue of its own, which an
+// indirect call would move to the heap.
+func visitPrefetched[T any](elements []T, prefetch func(batch []T)) iter.Seq2[int, T] {
 	return func(yield func(int, T) bool) {
-		var queue memory.PrefetchQueue
 		for index, element := range elements {
-			for i := 0; i < len(prefetches) && index%tables.PrefetchBatchSize == 0; i++ {
-				for _, next := range elements[index:min(len(elements), index+tables.PrefetchBatchSize)] {
-					prefetches[i](next, &queue)
-				}
-				queue.Flush()
+			if index%tables.PrefetchBatchSize == 0 {
+				prefetch(elements[index:min(len(elements), index+tables.PrefetchBatchSize)])
 			}
 			if !yield(index, element) {
 				return
