@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// MaxFreeAccounts bounds the memory that a burst leaves behind.
-	MaxFreeAccounts = 8192
+	// MaxFreeAccounts bounds the memory that a burst leaves behind, which each garbage collection scans.
+	MaxFreeAccounts = 2048
 	// accountBatchSize is the number of accounts that EndEntry prefetches together.
 	accountBatchSize = 32
 )

@@ -26,8 +26,8 @@ const (
 	maxSweepCount = 256
 	// The links of flushBatchSize records fit into a memory.PrefetchQueue.
 	flushBatchSize = 16
-	// maxFreeRecords bounds the memory that a burst leaves behind.
-	maxFreeRecords = 8192
+	// maxFreeRecords bounds the memory that a burst leaves behind, which each garbage collection scans.
+	maxFreeRecords = 2048
 	// A record that was decoded from more than MaxColdCellBytes is evicted only when it is idle. Each of many short
 	// commands could otherwise decode and encode it.
 	MaxColdCellBytes = 16 << 10
