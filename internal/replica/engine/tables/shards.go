@@ -19,8 +19,8 @@ const AllShards = -1
 // ShardIndex lists the numbers of the rows of each shard. It is derived, and has no dump. The zero value is empty.
 type ShardIndex struct {
 	lists *[keyspace.ShardCount]numberList
-	// pending has the calls of Toggle that lists lacks. The cache misses of a batch overlap.
-	pending []shardNumber
+	// pending has the calls of Toggle that lists lacks. byShard is the buffer of sortToggles.
+	pending, byShard []shardNumber
 	// isLoading defers the merges until finishLoading.
 	isLoading bool
 	buffer    []byte
@@ -31,7 +31,12 @@ type shardNumber struct {
 	number uint64
 }
 
-const maxPendingToggles = 64
+const (
+	// maxPendingToggles gives a list several toggles for its cache misses. A flush then takes about 0.5 ms.
+	maxPendingToggles = 4 * keyspace.ShardCount
+	// The cache misses of toggleBatchSize toggles overlap.
+	toggleBatchSize = 64
+)
 
 // numberList has the numbers that occur an odd number of times. A write only appends.
 type numberList struct {
@@ -72,17 +77,41 @@ func (x *ShardIndex) flushToggles() {
 	if x.lists == nil && len(x.pending) > 0 {
 		x.lists = new([keyspace.ShardCount]numberList)
 	}
-	for _, toggle := range x.pending {
-		memory.Prefetch(&x.lists[toggle.shard])
+	for batch := range slices.Chunk(x.sortToggles(), toggleBatchSize) {
+		x.applyToggles(batch)
 	}
+	x.pending = x.pending[:0]
+}
+
+// sortToggles returns x.pending, and orders it by shard if it is full. The sort is stable, which keeps new numbers ascending.
+func (x *ShardIndex) sortToggles() []shardNumber {
+	if len(x.pending) < maxPendingToggles {
+		return x.pending
+	}
+	var starts [keyspace.ShardCount + 1]uint16
 	for _, toggle := range x.pending {
+		starts[toggle.shard+1]++
+	}
+	for shard := range keyspace.ShardCount {
+		starts[shard+1] += starts[shard]
+	}
+	x.byShard = slices.Grow(x.byShard[:0], maxPendingToggles)[:maxPendingToggles]
+	for _, toggle := range x.pending {
+		x.byShard[starts[toggle.shard]] = toggle
+		starts[toggle.shard]++
+	}
+	return x.byShard
+}
+
+func (x *ShardIndex) applyToggles(batch []shardNumber) {
+	for _, toggle := range batch {
 		if list := &x.lists[toggle.shard]; toggle.number > list.lastNumber {
 			prefetchEnd(list.sorted)
 		} else {
 			prefetchEnd(list.changes)
 		}
 	}
-	for _, toggle := range x.pending {
+	for _, toggle := range batch {
 		list := &x.lists[toggle.shard]
 		// A new record usually has the greatest number, and then needs no merge.
 		if toggle.number > list.lastNumber {
@@ -95,7 +124,6 @@ func (x *ShardIndex) flushToggles() {
 			x.mergeChanges(list)
 		}
 	}
-	x.pending = x.pending[:0]
 }
 
 // prefetchEnd prepares for an append.
@@ -137,6 +165,7 @@ func (t *RecordTable[T, P]) ToggleHidden(shard int, number uint64) { t.byShard.T
 
 // EstimateShardSize returns the number of records of shard, but counts recent deletions as insertions. It reads no record.
 func (t *RecordTable[T, P]) EstimateShardSize(shard int) (recordCount int) {
+	t.byShard.flushToggles()
 	if t.byShard.lists == nil {
 		return 0
 	}
