@@ -12,6 +12,9 @@ import (
 // maxCompletedMoves bounds the work of one Job.Complete to about 0.3 ms.
 const maxCompletedMoves = 2048
 
+// spillPrefetchDistance is the number of cells between the prefetch of a cell and its copy.
+const spillPrefetchDistance = 8
+
 // rewrite is a Job that copies cells into new segments: a spill those in memory, and a compaction those of some files.
 //
 // The source of a cell cannot be reused until the end of the job. A key whose index entry still has that source has
@@ -92,9 +95,13 @@ func (r *rewrite) Run() (err error) {
 // copyMemoryCells sorts by key, which is roughly the order of deadlines and of waiters, so that their reads share pages.
 func (r *rewrite) copyMemoryCells() error {
 	slices.SortFunc(r.moves, func(a, b move) int { return cmp.Compare(a.key, b.key) })
-	for _, m := range r.moves {
+	getSlot := func(m move) []byte {
 		chunkIndex, slotIndex := handle(m.source).getPosition()
-		slot := r.chunks[chunkIndex].getSlot(slotIndex)
+		return r.chunks[chunkIndex].getSlot(slotIndex)
+	}
+	for i, m := range r.moves {
+		PrefetchSlice(getSlot(r.moves[min(i+spillPrefetchDistance, len(r.moves)-1)]))
+		slot := getSlot(m)
 		cell, hash := parseCell(slot)
 		if cell == nil || getCellKey(cell) != m.key {
 			return newDamageError(slot)
