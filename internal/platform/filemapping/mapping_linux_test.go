@@ -70,11 +70,14 @@ func TestMappingIsSuspendedAfterADiskRead(t *testing.T) {
 	if errno != 0 || residency&1 != 0 {
 		t.Skip("the file system keeps the file in memory")
 	}
-	buffer := make([]byte, maxMappedCopyBytes)
-	if !mapped.TryCopy(buffer, 0) || !bytes.Equal(buffer, content[:len(buffer)]) {
-		t.Fatal("TryCopy did not return the content of pages outside the page cache")
+	// The kernel does not count about one wait in 500 as a major fault.
+	buffer := make([]byte, os.Getpagesize())
+	for offset := 0; offset < len(content) && mapped.IsUsable(); offset += len(buffer) {
+		if !mapped.TryCopy(buffer, offset) || !bytes.Equal(buffer, content[offset:][:len(buffer)]) {
+			t.Fatalf("TryCopy did not return the content of the page at offset %d, which is outside the page cache", offset)
+		}
 	}
 	if mapped.IsUsable() || mapped.TryCopy(buffer, 0) {
-		t.Error("the mapping is usable after a read that waited for the disk")
+		t.Error("the mapping is usable after reads that waited for the disk")
 	}
 }
