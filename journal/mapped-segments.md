@@ -17,9 +17,10 @@ All of those rows were in the page cache.
 
 A mapping had been rejected for three reasons:
 
-- **A cold page blocks the stage.** Each copy is timed. If one takes 20 µs and the process has had a major page fault, all mappings are suspended for 5 s, and the read-ahead works as before.
-  A node with a cold disk thus waits for one row of at most 16 KiB every 5 s. That fault keeps its P, so a garbage collection waits for it too: on a stalled disk, the node then acts
+- **A cold page blocks the stage.** Each copy is timed. If one takes 20 µs and the process has had a major page fault, all mappings are suspended for 0.5 s, and the read-ahead works as before.
+  A node with a cold disk thus waits for one row of at most 16 KiB every 0.5 s. That fault keeps its P, so a garbage collection waits for it too: on a stalled disk, the node then acts
   like a paused one. The kernel does not count about one wait in 500 as a major fault, which an independent test found; the next cold row then suspends the mappings.
+  The suspension at first lasted 5 s. When `perf` attached to a cluster, six of ten nodes then read ahead for seconds, presumably because a page fault that is retried counts as major.
 - **A read error is a signal.** `debug.SetPanicOnFault` turns it into a failed copy. The ordinary read follows, and reports the error.
   An independent test truncated or overwrote 23 live segments under load: each node was rebuilt, and none crashed.
 - **Mapped pages count as resident memory.** That remains. `freight` now leaves mapped files out of the bytes per suspended contract and of the soak run's memory, but not out of the peak.

@@ -14,7 +14,7 @@ import (
 // A read from a mapping cannot be started without waiting for it. The mappings are therefore used only while the page cache has
 // what is read: one read that waits for the disk suspends them all for mappingSuspension (journal/mapped-segments.md).
 const (
-	mappingSuspension = 5 * time.Second
+	mappingSuspension = 500 * time.Millisecond
 	// minDiskReadDuration is less than any major page fault takes.
 	minDiskReadDuration = 20 * time.Microsecond
 	// maxMappedCopyBytes bounds the pages that one copy can wait for, one after another.

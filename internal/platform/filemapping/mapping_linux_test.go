@@ -53,8 +53,12 @@ func TestMappingCopiesOnlyShortRangesOfAnOpenFile(t *testing.T) {
 func TestMappingOfATruncatedFileIsSuspended(t *testing.T) {
 	file, content, mapped := createMapping(t)
 	testkit.RequireNoError(t, file.Truncate(10))
-	if mapped.TryCopy(make([]byte, 100), len(content)/2) || mapped.IsUsable() {
-		t.Fatal("TryCopy beyond the end of the file succeeded, or left the mapping usable")
+	if mapped.TryCopy(make([]byte, 100), len(content)/2) || suspensionEnd.Load() == 0 {
+		t.Fatal("TryCopy beyond the end of the file succeeded, or did not suspend the mapping")
+	}
+	suspensionEnd.Store(int64(time.Since(clockOrigin) + time.Hour))
+	if mapped.IsUsable() || mapped.TryCopy(make([]byte, 1), 0) {
+		t.Error("the mapping is usable during its suspension")
 	}
 	suspensionEnd.Store(int64(time.Since(clockOrigin)))
 	if !mapped.IsUsable() {
@@ -72,12 +76,12 @@ func TestMappingIsSuspendedAfterADiskRead(t *testing.T) {
 	}
 	// The kernel does not count about one wait in 500 as a major fault.
 	buffer := make([]byte, os.Getpagesize())
-	for offset := 0; offset < len(content) && mapped.IsUsable(); offset += len(buffer) {
+	for offset := 0; offset < len(content) && suspensionEnd.Load() == 0; offset += len(buffer) {
 		if !mapped.TryCopy(buffer, offset) || !bytes.Equal(buffer, content[offset:][:len(buffer)]) {
 			t.Fatalf("TryCopy did not return the content of the page at offset %d, which is outside the page cache", offset)
 		}
 	}
-	if mapped.IsUsable() || mapped.TryCopy(buffer, 0) {
-		t.Error("the mapping is usable after reads that waited for the disk")
+	if suspensionEnd.Load() == 0 {
+		t.Error("the mapping is not suspended after reads that waited for the disk")
 	}
 }
