@@ -17,6 +17,9 @@ const (
 	minGarbagePercent  = 10
 	maxGarbagePercent  = 1600
 	tuneInterval       = 500 * time.Millisecond
+	// That allowance falls by at most 1/garbageDecayDivisor per tuneInterval, and so halves in 22 s. The runtime returns a lost
+	// allowance to the kernel in small pieces, and the memory then comes back without huge pages (journal/small-cpu-savings.md).
+	garbageDecayDivisor = 64
 )
 
 // tuneGarbageCollector keeps the collector's headroom nearly constant, unless GOGC is set. Most of a large
@@ -30,12 +33,12 @@ func tuneGarbageCollector(ctx context.Context) {
 	ticker := time.NewTicker(tuneInterval)
 	defer ticker.Stop()
 	metrics.Read(samples)
+	var garbageBytes uint64
 	for current := 100; ; {
 		previousBytes := samples[1].Value.Uint64()
 		metrics.Read(samples)
 		liveBytes := max(1, samples[0].Value.Uint64())
-		garbageBytes := (samples[1].Value.Uint64() - previousBytes) * uint64(collectionInterval/tuneInterval)
-		garbageBytes = min(max(garbageBytes, minGarbageBytes), maxGarbageBytes)
+		garbageBytes = computeGarbageBytes(garbageBytes, samples[1].Value.Uint64()-previousBytes)
 		percent := int(min(maxGarbagePercent, max(minGarbagePercent, 100*garbageBytes/liveBytes)))
 		// Each change stops the world briefly.
 		if percent*8 < current*7 || percent*7 > current*8 {
@@ -48,4 +51,10 @@ func tuneGarbageCollector(ctx context.Context) {
 		case <-ticker.C:
 		}
 	}
+}
+
+// computeGarbageBytes returns the allowance that follows previousBytes, after a tuneInterval with allocatedBytes.
+func computeGarbageBytes(previousBytes, allocatedBytes uint64) uint64 {
+	neededBytes := allocatedBytes * uint64(collectionInterval/tuneInterval)
+	return min(max(neededBytes, previousBytes-previousBytes/garbageDecayDivisor, minGarbageBytes), maxGarbageBytes)
 }
