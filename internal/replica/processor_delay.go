@@ -9,8 +9,9 @@ const (
 	wakesPerEntry   = 4
 	// normalWakeDelay is what the threads of a busy leader cause for each other.
 	normalWakeDelay = 500 * time.Microsecond
-	// A peer is charged more than it has measured, because it measures without a leader's load. Timers vary more than steal time.
-	peerStealPercent, peerWakePercent = 150, 300
+	// A peer is charged more than it has measured, because it measures without a leader's load. On an overloaded machine,
+	// the timers of one process can be several times as late as those of another.
+	peerStealPercent, peerWakePercent = 150, 600
 	// minProcessorGain is the gain per entry that never justifies a handover.
 	minProcessorGain = time.Millisecond
 	// averageWeight gives the reported average a half-life of about 2 s, in ticks of statusInterval.
@@ -29,14 +30,18 @@ func (d processorDelay) getStealDelay() time.Duration {
 	return stealDelayScale * percent / (100 - percent)
 }
 
+func (d processorDelay) getTimerDelay() time.Duration {
+	return wakesPerEntry * (d.wakeDelay - normalWakeDelay)
+}
+
 // estimateGain returns by how much sooner each entry would commit if peer led instead, beyond minProcessorGain.
 func (d processorDelay) estimateGain(peer processorDelay) time.Duration {
-	ownDelay, peerDelay := d.getStealDelay(), peer.getStealDelay()*peerStealPercent/100
+	peerStealDelay := peer.getStealDelay() * peerStealPercent / 100
+	gain := d.getStealDelay() - max(peerStealDelay, peer.getTimerDelay())
 	if peer.wakeDelay > 0 {
-		ownDelay = max(ownDelay, wakesPerEntry*(d.wakeDelay-normalWakeDelay))
-		peerDelay = max(peerDelay, wakesPerEntry*peer.wakeDelay*peerWakePercent/100)
+		gain = max(gain, d.getTimerDelay()-max(peerStealDelay, wakesPerEntry*peer.wakeDelay*peerWakePercent/100))
 	}
-	return ownDelay - peerDelay - minProcessorGain
+	return gain - minProcessorGain
 }
 
 func (d processorDelay) getMaximum(other processorDelay) processorDelay {
