@@ -45,7 +45,7 @@ func (d *dispatcher) adaptWindow(entry *enginepb.Entry, chunkSlotCount int, comm
 		}
 	}
 	itemCount := len(entry.Starts) + len(entry.Messages) + len(entry.Cancellations) + len(entry.Steps) +
-		len(entry.FetchReplies) + len(entry.Decisions) + chunkSlotCount + d.steps.TakeEndedSlotCount()
+		len(entry.FetchReplies) + len(entry.Decisions) + len(entry.StartChecks) + chunkSlotCount + d.steps.TakeEndedSlotCount()
 	// A delay that includes the wait for Apply would grow with the window, and so enlarge it further.
 	d.scheduler.RecordEntry(now, itemCount, cmp.Or(d.proposals.GetReplicationDelay(), commitDelay), roundTrip)
 }
