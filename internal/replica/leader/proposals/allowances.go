@@ -1,6 +1,8 @@
 package proposals
 
 import (
+	"time"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
@@ -9,15 +11,19 @@ import (
 )
 
 // The leader does not know how many timers an entry will find due. Each may therefore fire minControlAllowance without a
-// grant, and one more for every commandsPerTimer commands.
+// grant, and one more for every commandsPerTimer commands. That is up to 12,000 per second. Timers that are late by
+// timerBacklogAge are a backlog, which the scheduler paces, and get only minBacklogTimerCount without a grant.
 const (
-	minControlAllowance = 16
-	commandsPerTimer    = 16
+	minControlAllowance  = 16
+	commandsPerTimer     = 16
+	timerBacklogAge      = 20 * time.Millisecond
+	minBacklogTimerCount = 4
 )
 
 // Allowances passes the scheduler's grants to Apply, for the work that waits in the replicated state.
 type Allowances struct {
 	timers, wakeUps *scheduler.Allowance
+	hasTimerBacklog bool
 	// unapplied has one element for each unapplied entry.
 	unapplied fifo.Queue[takenSlots]
 }
@@ -34,6 +40,7 @@ func NewAllowances(s *scheduler.Scheduler) *Allowances {
 // UpdateDemand precedes each Dispatch. It asks for slots for the work that the last entry has left.
 func (a *Allowances) UpdateDemand(state *stateview.Summary) {
 	a.timers.SetDemand(state.HasDueTimer(state.Time, 0))
+	a.hasTimerBacklog = state.HasDueTimer(state.Time-timerBacklogAge.Microseconds(), -timerBacklogAge.Microseconds())
 	a.wakeUps.SetDemand(state.HasBacklog)
 }
 
@@ -48,7 +55,11 @@ func (a *Allowances) hasGrants() bool {
 
 // fillEntry keeps a larger BacklogAllowance that the entry's predicted steps need.
 func (a *Allowances) fillEntry(entry *enginepb.Entry, commandCount int) {
-	entry.ControlAllowance = uint32(minControlAllowance + commandCount/commandsPerTimer + a.timers.GetGrantedCount())
+	freeCount := minControlAllowance + commandCount/commandsPerTimer
+	if a.hasTimerBacklog {
+		freeCount = minBacklogTimerCount
+	}
+	entry.ControlAllowance = uint32(freeCount + a.timers.GetGrantedCount())
 	entry.BacklogAllowance = max(entry.BacklogAllowance, uint32(a.wakeUps.GetGrantedCount()))
 }
 

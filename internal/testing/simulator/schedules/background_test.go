@@ -40,6 +40,19 @@ func (s *scenario) newOutcomeCondition(ids []string) func() bool {
 	return func() bool { return !slices.ContainsFunc(ids, func(id string) bool { return s.GetOutcome(id) == nil }) }
 }
 
+// setApplyDurations limits the throughput of Apply in group 0.
+func (s *scenario) setApplyDurations(commandDuration, chunkByteDuration time.Duration) {
+	for _, node := range s.GetGroup(0) {
+		node.GetApplyDuration = func(entry *enginepb.Entry) time.Duration {
+			duration := time.Duration(len(entry.Starts)+len(entry.Steps)+len(entry.Decisions)) * commandDuration
+			for _, chunk := range entry.Chunks {
+				duration += time.Duration(len(chunk.Content)) * chunkByteDuration
+			}
+			return duration
+		}
+	}
+}
+
 func TestWakeUpKeepsTheQueueOfAnEndpointShort(t *testing.T) {
 	// The endpoint has two slots, and serves about 180 requests per second.
 	const burstCount, interval, maxLatency, maxBurstDuration = 800, 25 * time.Millisecond, 1200 * time.Millisecond, 7 * time.Second
@@ -64,15 +77,7 @@ func TestBacklogOfAReturningGroupDelaysNoLocalTransaction(t *testing.T) {
 	options := simulator.Options{GroupCount: 2, Settings: topology.Settings{MaxBacklog: 128}}
 	runSchedule(t, "", options, func(s *scenario) {
 		ids := s.queueRemoteAnswers()
-		for _, node := range s.GetGroup(0) {
-			node.GetApplyDuration = func(entry *enginepb.Entry) time.Duration {
-				duration := time.Duration(len(entry.Starts)+len(entry.Steps)+len(entry.Decisions)) * commandDuration
-				for _, chunk := range entry.Chunks {
-					duration += time.Duration(len(chunk.Content)) * chunkByteDuration
-				}
-				return duration
-			}
-		}
+		s.setApplyDurations(commandDuration, chunkByteDuration)
 		s.measureLatency(interval, s.newTimeCondition(time.Second))
 		startTime := s.World.Now()
 		s.World.SetMessageFilter(nil)
@@ -81,5 +86,19 @@ func TestBacklogOfAReturningGroupDelaysNoLocalTransaction(t *testing.T) {
 		s.t.Logf("latency %v, duration %v", latency, duration)
 		s.require(latency <= maxLatency, "a local transaction has taken %v, expected at most %v", latency, maxLatency)
 		s.require(duration <= maxRecoveryDuration, "the backlog has taken %v, expected at most %v", duration, maxRecoveryDuration)
+	})
+}
+
+func TestBurstOfSleepsDelaysNoOtherTransaction(t *testing.T) {
+	const commandDuration, interval, maxLatency, maxBurstDuration = 200 * time.Microsecond, 3 * time.Millisecond, 250 * time.Millisecond, 2 * time.Second
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		ids := s.startBurst(2000, newSelect(time.Second))
+		s.setApplyDurations(commandDuration, 0)
+		startTime := s.World.Now() + time.Second
+		latency := s.measureLatency(interval, s.newOutcomeCondition(ids))
+		duration := s.World.Now() - startTime
+		s.t.Logf("latency %v, duration %v", latency, duration)
+		s.require(latency <= maxLatency, "another transaction has taken %v, expected at most %v", latency, maxLatency)
+		s.require(duration <= maxBurstDuration, "the burst has taken %v, expected at most %v", duration, maxBurstDuration)
 	})
 }
