@@ -30,6 +30,10 @@ const (
 	maxCreditDuration = 250 * time.Millisecond
 	// A group counts as serving clients, or as overloaded by them, for clientMemory after the last sign of that.
 	clientMemory = time.Second
+	// Yielding helps nobody without clients, or once their overload has lasted lastingOverload. A class then gets at least
+	// one window per backgroundPeriod.
+	lastingOverload  = 2 * clientMemory
+	backgroundPeriod = 500 * time.Millisecond
 )
 
 // loadLimiter holds the load up to which background work begins.
@@ -82,14 +86,14 @@ type backgroundCredit struct {
 	age time.Duration
 }
 
-func (c *backgroundCredit) addElapsedTime(elapsed, agingPeriod time.Duration, isWaiting bool, loadLimit int) {
+func (c *backgroundCredit) addElapsedTime(elapsed, agingPeriod time.Duration, isWaiting bool, loadLimit int, minRate float64) {
 	if isWaiting && c.surplusCount == 0 {
 		c.age += elapsed
 	} else {
 		c.age = max(0, c.age-elapsed)
 	}
 	periodCount := float64(c.age) / float64(agingPeriod)
-	rate := float64(loadLimit) * (1 + agingFactor*periodCount*periodCount) / creditPeriod.Seconds()
+	rate := max(minRate, float64(loadLimit)*(1+agingFactor*periodCount*periodCount)/creditPeriod.Seconds())
 	addedCount := rate * elapsed.Seconds()
 	c.slotCount = min(c.slotCount+addedCount, maxAllowance, max(1, rate*maxCreditDuration.Seconds()))
 	c.surplusCount = max(0, c.surplusCount-addedCount)
@@ -114,10 +118,14 @@ func (s *Scheduler) GetSpareCount() int { return max(0, s.spareCount) }
 
 // beginBackgroundRound precedes the grants of a Dispatch. elapsed is the time since the last one.
 func (s *Scheduler) beginBackgroundRound(elapsed time.Duration) {
-	l, isLimiting := &s.loadLimiter, false
+	s.observeClients()
+	l, isLimiting, minRate := &s.loadLimiter, false, 0.0
+	if s.now >= s.clientsEndTime || s.now-s.overloadStartTime >= lastingOverload {
+		minRate = float64(s.window.size) / backgroundPeriod.Seconds()
+	}
 	for index := range s.classes {
 		if class, agingPeriod := &s.classes[index], classes[index].agingPeriod; agingPeriod > 0 {
-			class.credit.addElapsedTime(elapsed, agingPeriod, class.isBackgroundWaiting, min(l.limit, s.window.size))
+			class.credit.addElapsedTime(elapsed, agingPeriod, class.isBackgroundWaiting, min(l.limit, s.window.size), minRate)
 			isLimiting = isLimiting || class.isBackgroundWaiting
 		}
 	}
@@ -131,6 +139,12 @@ func (s *Scheduler) beginBackgroundRound(elapsed time.Duration) {
 	relaxedLimit := int(float64(limit) * max(1, l.backlogAge.Seconds()/relaxationPeriod.Seconds()))
 	s.headroomCount = s.window.size*maxActivePercent/100 - s.activeCount
 	s.spareCount = min(relaxedLimit-l.load, limit-s.queuedRequestCount, s.headroomCount)
+}
+
+func (s *Scheduler) observeClients() {
+	if s.now >= s.overloadEndTime {
+		s.overloadStartTime = s.now
+	}
 	for _, class := range []Class{ClassMessage, ClassStart} {
 		if length, wait := s.MeasureClass(class); length > 0 {
 			s.clientsEndTime = s.now + clientMemory

@@ -61,7 +61,7 @@ type Scheduler struct {
 	// spareCount is how many more items may begin before background work yields, and headroomCount before maxActivePercent.
 	spareCount, headroomCount int
 	// clientsEndTime is clientMemory after the last start or message, and overloadEndTime after the last long wait of those.
-	clientsEndTime, overloadEndTime time.Duration
+	clientsEndTime, overloadStartTime, overloadEndTime time.Duration
 	// round counts the calls of Dispatch.
 	round uint64
 }

@@ -164,11 +164,11 @@ func TestBacklogLeavesMostOfTheWindowButDoesNotStarve(t *testing.T) {
 		t.Errorf("%d items have begun in an idle group, expected %d", f.begunCount, minWindow/backgroundDivisor)
 	}
 	f.begunCount = 0
-	for now := time.Millisecond; now <= creditPeriod; now += time.Millisecond {
+	for now := time.Millisecond; now <= backgroundPeriod; now += time.Millisecond {
 		s.Dispatch(now, minWindow/2)
 	}
-	if expected := minWindow / backgroundDivisor; f.begunCount < expected || f.begunCount > expected*21/20 {
-		t.Errorf("%d items have begun in a busy group, expected %d", f.begunCount, expected)
+	if f.begunCount < minWindow-1 || f.begunCount > minWindow {
+		t.Errorf("%d items have begun in a busy group, expected %d", f.begunCount, minWindow)
 	}
 }
 
@@ -201,7 +201,7 @@ func TestAllowanceGrantsWholeTurnsAtTheRateOfItsCredit(t *testing.T) {
 	const turnSize = 33
 	s, totalCount := New(0, minWindow), 0
 	a := s.NewAllowance(ClassBacklog, turnSize)
-	for now := time.Millisecond; now <= creditPeriod; now += time.Millisecond {
+	for now := time.Millisecond; now <= backgroundPeriod; now += time.Millisecond {
 		a.SetDemand(true)
 		s.Dispatch(now, minWindow/2)
 		count := a.TakeSlots()
@@ -211,8 +211,29 @@ func TestAllowanceGrantsWholeTurnsAtTheRateOfItsCredit(t *testing.T) {
 			t.Fatalf("an entry has %d slots, expected a multiple of %d", count, turnSize)
 		}
 	}
-	if expected := minWindow / backgroundDivisor; totalCount < expected || totalCount > expected+2*turnSize {
-		t.Errorf("%d slots are granted in a busy group, expected %d", totalCount, expected)
+	if totalCount < minWindow-1 || totalCount > minWindow+turnSize {
+		t.Errorf("%d slots are granted in a busy group, expected %d", totalCount, minWindow)
+	}
+}
+
+func TestBacklogYieldsOnlyToClientsThatHardlyWait(t *testing.T) {
+	for _, isOverloaded := range []bool{false, true} {
+		s := New(0, minWindow)
+		backlog, starts := addFlow(s, ClassBacklog, math.MaxInt, math.MaxInt), addFlow(s, ClassStart, 0, math.MaxInt)
+		startCount, expectedRate := 1, minWindow/backgroundDivisor
+		if isOverloaded {
+			startCount, expectedRate = 10*minWindow, 2*minWindow
+		}
+		for now := time.Millisecond; now <= 4*time.Second; now += time.Millisecond {
+			if now == 3*time.Second {
+				backlog.begunCount = 0
+			}
+			starts.SetLength(startCount)
+			s.Dispatch(now, minWindow-100)
+		}
+		if rate := backlog.begunCount; rate < expectedRate*19/20 || rate > expectedRate*3/2 {
+			t.Errorf("the backlog gets %d slots per second with isOverloaded %t, expected %d", rate, isOverloaded, expectedRate)
+		}
 	}
 }
 
