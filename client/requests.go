@@ -17,7 +17,7 @@ type UnresolvedRequest struct {
 	// Key is the header Idempotency-Key.
 	Key string
 	// Attempt tells the sendings under Key apart. It changes after ResolveSend, with the program's retry after
-	// ResolveFailed, and in a restore, but not with automatic retries.
+	// ResolveFailed, in a restore, and when the automatic retries of a request to an idempotent endpoint end.
 	Attempt  string
 	Endpoint string
 	// Method, Path and Headers are empty for a POST of JSON to the endpoint's URL. Path is the escaped path and query after it.

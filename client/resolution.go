@@ -22,7 +22,8 @@ type ResolutionAction string
 const (
 	// ResolveReply gives the program Resolution.Reply as the service's answer.
 	ResolveReply ResolutionAction = "reply"
-	// ResolveFailed states that the request had no effect. The program gets ErrFetchFailed.
+	// ResolveFailed states that the request had no effect. The program gets ErrFetchFailed. For a request that is still
+	// being repeated, it fails and ends the retries; consult the service again, and repeat it with the new Attempt.
 	ResolveFailed ResolutionAction = "failed"
 	// ResolveUnknown gives the program ErrOutcomeUnknown.
 	ResolveUnknown ResolutionAction = "unknown"
@@ -34,7 +35,7 @@ const (
 type Resolution struct {
 	TransactionID, Key string
 	// Attempt is that of the UnresolvedRequest, as listed before the service's records were consulted. Without it,
-	// ResolveSend and a ResolveFailed without a status apply only to the first attempt under Key.
+	// ResolveSend and a ResolveFailed without a status apply only to the first attempt under Key, and to no idempotent endpoint.
 	Attempt string
 	Action  ResolutionAction
 	// Reply and HTTPStatus are what the service has answered. For ResolveReply the status defaults to 200. With a final

@@ -149,8 +149,8 @@ type UnresolvedRequest struct {
 	HasHeldId bool `protobuf:"varint,12,opt,name=has_held_id,json=hasHeldId,proto3" json:"has_held_id,omitempty"`
 	// A source cluster that has run until this time has reached a deadline of the transaction. It is zero without a deadline.
 	ExpiryTimeMicros int64 `protobuf:"varint,16,opt,name=expiry_time_micros,json=expiryTimeMicros,proto3" json:"expiry_time_micros,omitempty"`
-	// It tells the sendings under one key apart: it changes after "send", with the program's retry after "failed", and in a
-	// restore, but not with automatic retries.
+	// It tells the sendings under one key apart: it changes after "send", with the program's retry after "failed", in a
+	// restore, and when the automatic retries of a request to an idempotent endpoint end.
 	Attempt       string `protobuf:"bytes,17,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

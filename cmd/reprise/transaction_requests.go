@@ -70,7 +70,7 @@ func newResolveCommand(flags *clusterFlags) *cobra.Command {
 	command.Flags().BoolVar(&f.isUnknown, "unknown", false, "the program gets ErrOutcomeUnknown")
 	command.Flags().BoolVar(&f.isResent, "send", false, "the request had no effect; send it again")
 	command.Flags().StringVar(&f.key, "key", "", "the request's idempotency `KEY`; optional for the only waiting request of a transaction without earlier resolutions")
-	command.Flags().StringVar(&f.attempt, "attempt", "", "the `ID` of the attempt, from 'tx requests'; --failed and --send need it after either was used on the key")
+	command.Flags().StringVar(&f.attempt, "attempt", "", "the `ID` of the attempt, from 'tx requests'; --failed and --send need it for an idempotent endpoint, and after either was used on the key")
 	command.Flags().StringVar(&f.path, "file", "", `read lines of 'tx requests' with "action", "reply" and "status" from `+"`FILE`, or from standard input for -")
 	actions := []string{"file", "reply", "reply-file", "failed", "unknown", "send"}
 	command.MarkFlagsOneRequired(actions...)

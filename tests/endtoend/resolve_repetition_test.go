@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -70,6 +71,46 @@ func TestRepeatedResolutionAnswersNoLaterAttempt(t *testing.T) {
 		c.requireCommand(false, "has had resolve_reply for the key "+first.Key, "tx", "resolve", program, "--reply", `{"price":1}`)
 		c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", program, "--key", second.Key, "--reply", `{"price":20}`)
 		c.checkFetchResult(program, expectedResult)
+	}
+}
+
+func TestStatementOfNoEffectCoversNoLaterRetry(t *testing.T) {
+	t.Parallel()
+	// The service is down until the operator has looked the request up. It then pays, but its replies are lost.
+	service := newScriptedService(map[string][]http.HandlerFunc{"paid": newReplies(504), "unpaid": newReplies(504)})
+	c := startFetchCluster(t, service, time.Minute)
+	for _, id := range []string{"paid", "unpaid"} {
+		c.startAll(client.StartRequest{ID: id, Program: "call", Input: map[string]any{"Endpoint": "idempotent", "ForbidsAbort": id == "paid"}})
+		c.waitForUnresolvedKeys(1)
+		var listed client.UnresolvedRequest
+		for request, err := range c.client.ListUnresolvedRequests(c.ctx) {
+			testkit.RequireNoError(t, err)
+			listed = request
+		}
+		lookupCount := len(service.getRequestTimes(id))
+		c.waitForCondition("the request is repeated", func() bool { return len(service.getRequestTimes(id)) > lookupCount })
+		stale := client.Resolution{TransactionID: id, Key: listed.Key, Attempt: listed.Attempt, Action: client.ResolveFailed}
+		c.waitForCondition("no attempt is in flight", func() bool {
+			err := c.client.Resolve(c.ctx, stale)
+			if err == nil {
+				t.Fatalf("%s: a statement from before a retry is accepted", id)
+			}
+			return !strings.Contains(err.Error(), "in flight")
+		})
+		held := c.waitForHeldAttempt(id, listed)
+		requestCount := len(service.getRequestTimes(id))
+		c.requireCommand(false, "has made another attempt", "tx", "resolve", id, "--attempt", listed.Attempt, "--failed")
+		c.requireCommand(false, "has made another attempt", "tx", "resolve", id, "--send")
+		if id == "paid" {
+			c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", id, "--attempt", listed.Attempt, "--reply", `{"price":7}`)
+			c.checkFetchResult(id, "price 7")
+		} else {
+			c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", id, "--attempt", held.Attempt, "--failed")
+			c.checkFetchResult(id, "fetch_failed")
+		}
+		if count := len(service.getRequestTimes(id)); count != requestCount {
+			t.Errorf("%s: the service has got %d requests, expected the %d before the hold", id, count, requestCount)
+		}
 	}
 }
 

@@ -16,27 +16,47 @@ import (
 
 // An operator who states that a request had no effect lets its key be sent again: by RESOLUTION_ACTION_SEND, or by the
 // program's retry after a failure without a status. The statement says nothing about that later attempt, so a resolution
-// applies to one attempt only. Automatic retries belong to their attempt, because the service processes at most one.
+// applies to one attempt only. Nor does it cover an automatic retry that has followed the operator's look-up. So it
+// applies to a request with such retries only once that is held, and under an ID that was not listed before.
 
 // GetAttemptID identifies the present attempt of pending, a fetch of t.
 func (s *State) GetAttemptID(t *Transaction, pending *enginepb.PendingOperation) string {
-	backupID := ""
+	return s.deriveAttemptID(t, pending, hasAutomaticRetries(pending) && pending.Fetch.Hold != nil)
+}
+
+func (s *State) deriveAttemptID(t *Transaction, pending *enginepb.PendingOperation, haveRetriesEnded bool) string {
+	holdID := ""
 	if isHeldByRestore(pending) {
-		backupID = s.Root.Restoration.GetBackupId() // The source may have made further attempts.
+		holdID = s.Root.Restoration.GetBackupId() // The source may have made further attempts.
+	} else if haveRetriesEnded {
+		holdID = "held"
 	}
-	identity := fmt.Sprintln(s.GetIdempotencyKey(t, pending), pending.Id, pending.Fetch.GetSendCallId(), backupID)
+	identity := fmt.Sprintln(s.GetIdempotencyKey(t, pending), pending.Id, pending.Fetch.GetSendCallId(), holdID)
 	return fmt.Sprintf("%016x", xxh3.HashString(identity))
 }
 
-// concernsPresentAttempt takes a statement of no effect that names no attempt for one about the first attempt. Any other
-// answer ends the use of the key, so its repetition finds no pending request.
-func (s *State) concernsPresentAttempt(t *Transaction, pending *enginepb.PendingOperation, resolution *enginepb.FetchResolution) bool {
-	if resolution.Attempt != "" {
-		return resolution.Attempt == s.GetAttemptID(t, pending)
-	}
-	permitsKeyReuse := resolution.Action == enginepb.ResolutionAction_RESOLUTION_ACTION_SEND ||
+// hasAutomaticRetries reports whether a leader repeats pending, or has done so, although it may have been processed.
+func hasAutomaticRetries(pending *enginepb.PendingOperation) bool {
+	return pending.Fetch.GetWasIdempotent() && pending.Fetch.MayBeProcessed && !isHeldByRestore(pending)
+}
+
+func permitsKeyReuse(resolution *enginepb.FetchResolution) bool {
+	return resolution.Action == enginepb.ResolutionAction_RESOLUTION_ACTION_SEND ||
 		resolution.Action == enginepb.ResolutionAction_RESOLUTION_ACTION_FAIL && resolution.HttpStatus == 0
-	return !permitsKeyReuse || pending.Fetch.SendCallId == 0 && !containsChoice(t, func(choice *programpb.Choice) bool {
+}
+
+// concernsPresentAttempt takes a statement of no effect that names no attempt for one about the first attempt. Any other
+// answer ends the use of the key, so its repetition finds no pending request, and holds for all automatic retries.
+func (s *State) concernsPresentAttempt(t *Transaction, pending *enginepb.PendingOperation, resolution *enginepb.FetchResolution) bool {
+	switch {
+	case resolution.Attempt == s.GetAttemptID(t, pending):
+		return true
+	case !permitsKeyReuse(resolution):
+		return resolution.Attempt == "" || resolution.Attempt == s.deriveAttemptID(t, pending, false)
+	case resolution.Attempt != "" || hasAutomaticRetries(pending) && pending.Fetch.Hold != nil:
+		return false
+	}
+	return pending.Fetch.SendCallId == 0 && !containsChoice(t, func(choice *programpb.Choice) bool {
 		return choice.ResolutionId != 0 && GetChoiceKey(s.catalog.GetClusterID(), t.Id, choice) == resolution.IdempotencyKey
 	})
 }

@@ -18,7 +18,7 @@ import (
 // ResolutionStatus is the result of a FetchResolution.
 type ResolutionStatus uint8
 
-// The values of ResolutionStatus. All but ResolutionAccepted leave the request unchanged.
+// The values of ResolutionStatus. All but ResolutionAccepted and ResolutionRetriesEnded leave the request unchanged.
 const (
 	ResolutionAccepted ResolutionStatus = iota
 	// ResolutionNotOpen means that the transaction has ended or does not exist.
@@ -32,6 +32,8 @@ const (
 	ResolutionFrozen
 	// ResolutionOtherAttempt means that the resolution may concern an earlier attempt under the key.
 	ResolutionOtherAttempt
+	// ResolutionRetriesEnded means that the request is held instead, because a retry may have followed the operator's look-up.
+	ResolutionRetriesEnded
 )
 
 // DescribeRefusal returns the rest of a sentence that begins with the transaction, or "" for ResolutionAccepted.
@@ -44,6 +46,8 @@ func (s ResolutionStatus) DescribeRefusal() string {
 		ResolutionFrozen:     "is part of a move of shards; repeat the call",
 		ResolutionOtherAttempt: "has made another attempt under that key; look the request up at the service again, " +
 			"and name the attempt that 'reprise tx requests' shows",
+		ResolutionRetriesEnded: "has been repeating that request, and now holds it; look it up at the service again, " +
+			"and name the attempt that 'reprise tx requests' shows now",
 	}[s]
 }
 
@@ -89,6 +93,10 @@ func (s *State) resolveFetch(t *Transaction, pending *enginepb.PendingOperation,
 		s.recordIntervention(t, resolutionActions[resolution.Action], resolution.Operator, resolution.IdempotencyKey)
 		pending.Fetch.SendCallId = resolution.CallId
 		s.sendHeldRequest(t, pending)
+	case permitsKeyReuse(resolution) && hasAutomaticRetries(pending) && pending.Fetch.Hold == nil:
+		pending.Fetch.Hold = &enginepb.RequestHold{Detail: "an operator has ended its retries"}
+		s.scheduleReview(t)
+		return ResolutionRetriesEnded
 	default:
 		s.recordIntervention(t, resolutionActions[resolution.Action], resolution.Operator, resolution.IdempotencyKey)
 		s.endRestoreHold(t, pending, isSend)
