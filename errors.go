@@ -29,8 +29,8 @@ var (
 	// ErrInvalidSignature means that the service has processed a request, but no configured key verified
 	// its reply before the timeout of the fetch.
 	ErrInvalidSignature = Errorf("invalid_signature", "the reply has no valid signature")
-	// ErrFetchFailed means that a request failed for certain. If the endpoint replied, the error
-	// also contains a [*StatusError].
+	// ErrFetchFailed means that a request has failed and had no effect. A read-only endpoint also gives it for a lost
+	// reply. If the endpoint replied, the error also contains a [*StatusError].
 	ErrFetchFailed = Errorf("fetch_failed", "the request failed")
 	// ErrUndecodableReply means that a successful reply does not decode as the endpoint's reply type,
 	// or fails its Validate method. That includes an empty body, and null for a number or a type that cannot be nil.

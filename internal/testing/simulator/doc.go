@@ -118,8 +118,8 @@
 //   - order requires a channel message to win only if fewer other transactions have asked for it than it has consumers.
 //   - All simulated nodes run this tree's code and SDK. Other tests cover earlier releases, the conversion and the
 //     quarantine.
-//   - To justify a missed deadline or a held panic, the checker reads from the state machine whether a claimed request is
-//     unresolved or may have been processed, and what an overdue transaction still awaits.
+//   - To justify a missed deadline or a held panic, the checker reads from the state machine whether a transaction with a
+//     claim has an answered request, and what an overdue one still awaits. It compares unresolved requests with the log.
 //   - The checker's copy of the log uses the production state machine. An error in it is found only through the models
 //     above.
 package simulator

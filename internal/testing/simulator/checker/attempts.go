@@ -16,6 +16,8 @@ type attemptLog struct {
 	fetch       *fetch
 	// isClaimed is set from a granted claim until the next reply or update. isWritten is set once that claim was used.
 	isClaimed, isWritten bool
+	// hasLostAttempt is set once a command has stated that an attempt without a usable reply may have been processed.
+	hasLostAttempt bool
 	// resolution is the accepted one that has answered the fetch, or nil.
 	resolution *enginepb.FetchResolution
 }
@@ -31,9 +33,19 @@ type attemptLogs struct {
 	byOperation      map[attemptKey]*attemptLog
 }
 
-func (l *attemptLogs) endClaim(t *transaction, operation uint32) {
+func (l *attemptLogs) endClaim(t *transaction, operation uint32, isLost bool) {
 	if attempts := l.byOperation[attemptKey{t, operation}]; attempts != nil {
-		attempts.isClaimed = false
+		attempts.isClaimed, attempts.hasLostAttempt = false, attempts.hasLostAttempt || isLost
+	}
+}
+
+// checkUnresolvedCauses requires a cause in the log for each request by which the state machine may delay an abort of t.
+func (c *Checker) checkUnresolvedCauses(t *transaction, stored *engine.Transaction) {
+	for _, pending := range stored.Pending {
+		attempts := c.attempts.byOperation[attemptKey{t, pending.Id}]
+		if engine.IsUnresolved(pending) && (attempts == nil || !attempts.isClaimed && !attempts.hasLostAttempt) {
+			Fail(CheckFetch, "operation %d of transaction %q counts as unresolved, but has neither a claim nor a lost attempt", pending.Id, t.id)
+		}
 	}
 }
 
@@ -46,7 +58,7 @@ func (c *Checker) applyFetchCommands(g *groupLog, entry *enginepb.Entry, result 
 		}
 	}
 	for _, reply := range entry.FetchReplies {
-		logs.endClaim(g.claimants[reply.Transaction], reply.Choice.Operation)
+		logs.endClaim(g.claimants[reply.Transaction], reply.Choice.Operation, reply.Choice.Detail != "" || reply.Choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK)
 	}
 	for _, issued := range result.Fetches {
 		t, request := c.transactions[issued.Transaction.Id], issued.Operation
@@ -60,7 +72,7 @@ func (c *Checker) applyFetchCommands(g *groupLog, entry *enginepb.Entry, result 
 		}
 	}
 	for _, update := range entry.FetchUpdates {
-		logs.endClaim(g.claimants[update.Transaction], update.Operation)
+		logs.endClaim(g.claimants[update.Transaction], update.Operation, update.MayBeProcessed)
 	}
 	for _, claimed := range result.Claimed {
 		attempts := logs.byOperation[attemptKey{c.transactions[claimed.Transaction.Id], claimed.Operation.Id}]

@@ -34,3 +34,24 @@ func TestGroupWithoutACommonHashRaisesAnAlarmAndReloads(t *testing.T) {
 		})
 	}
 }
+
+// Each altered replica has a peer that confirms its hash. While the fifth node is down, no hash has a majority either.
+func TestTwoEquallyAlteredFollowersRaiseAnAlarmAndRecover(t *testing.T) {
+	for _, downCount := range []int{0, 1} {
+		runSchedule(t, fmt.Sprint("downCount=", downCount), frequentSnapshots, func(s *scenario) {
+			accounts, peers := []string{s.createAccount(0, 100)}, s.listPeers(s.WaitForLeader(0))
+			altered, stopped := peers[:2], peers[2:][:downCount]
+			stopNodes(stopped...)
+			for _, node := range altered {
+				node.AlterStateBy(1)
+			}
+			for _, node := range altered {
+				s.WaitUntil("the replica has the alarm", func() bool { return hasAlarm(node, "but the majority's is") })
+			}
+			restartNodes(stopped...)
+			s.WaitUntil("the replicas have recovered", func() bool { return s.CountLostDisks(0) == 0 })
+			s.commitTransactions(0, 1)
+			s.requireBalances(append(accounts, "unused"), 100, 0)
+		})
+	}
+}

@@ -106,10 +106,9 @@ func TestTwiceTheSustainableRate(t *testing.T) {
 		s.t.Logf("%d starts refused, %d commits of %d possible", stream.refusalCount, commitCount, sustainableCount)
 		s.require(stream.refusalCount >= sustainableCount*9/10, "only %d starts are refused", stream.refusalCount)
 		s.require(commitCount >= sustainableCount*9/10, "%d transactions commit, but the workers can run %d", commitCount, sustainableCount)
-		// The window bounds this quantity at all times. Its peaks are too small for a ratio.
+		// The window bounds this quantity at all times.
 		peakCount := slices.Max(history[leaderWork])
 		s.require(peakCount <= options.Settings.MaxBacklog, "there are %d %s", peakCount, leaderWork)
-		delete(history, leaderWork)
 		s.requireLevel(history)
 		s.World.RunFor(time.Second)
 		for _, id := range stream.acknowledged {
