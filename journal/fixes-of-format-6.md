@@ -59,6 +59,9 @@ an automatic retry that an idempotent service has processed.
 Of five loads with moves and faults on the final engine, three had no violation. Two had waiters served out of the order of their starts, which the checker may wrongly expect across groups.
 One of those also had a `Cancel` that appears to have overtaken an earlier input during a move and a partition. Its record was not kept, and the same seed did not repeat it. Neither is explained.
 
+Later entries close [the slots](inherited-slots.md), the GOAWAY, [the bridge](bridge-refused-witness.md), and the three leads: [the split](restored-checks.md),
+[the damaged object](damaged-archive-object.md) and [the stale `failed`](stale-failed-resolution.md).
+
 ## Wrong guesses
 
 - Two new tests passed with their fixes removed: 2,000 overdue timers fired before the first repetition, and a paused leader heard of its successor before it answered. Removing each fix showed that.
