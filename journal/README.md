@@ -588,3 +588,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [`tx describe` named a worker as the cause of a blocked step](describe-misnames-blocked-step.md)
 - [Removing a child's fallback aborted its parents](removal-of-a-fallback.md)
 - [A migration from an earlier SDK accepted a changed type](migration-from-sdk-without-types.md)
+- [A move evicted a value that its own entry needed](move-evicts-value-of-its-entry.md)

@@ -39,8 +39,13 @@ func newValueLoader(machine *stateMachine) *valueLoader {
 // needsPreload implements consensus.Config.NeedsPreload.
 func (l *valueLoader) needsPreload() bool { return l.lacksValues() || l.rows.needsPreload() }
 
+// lacksValues also holds in the source and the target of a move, which writes within an entry, and can evict a value of a later command.
 func (l *valueLoader) lacksValues() bool {
-	return l.machine.state != nil && !l.machine.data.IsComplete()
+	if l.machine.state == nil {
+		return false
+	}
+	movingShards, _ := l.machine.state.GetMovingValues()
+	return movingShards != nil || !l.machine.data.IsComplete()
 }
 
 // preloadEntry implements consensus.Config.Preload. The entry need not be committed.
