@@ -41,13 +41,16 @@ Followers store hashes from a round trip of 1.5 ms, and only if that is longer t
 
 ## Result
 
-`TestSerialRoundsOfAContractUnderLoad` counts 5.1 and 5.9 round trips for one and two groups, instead of 6 and 9.
+`TestSerialRoundsOfAContractUnderLoad` counts 5.1 and 5.9 round trips for one and two groups, instead of 6 and 9. On 12 groups, three alternating runs had a p50 of 42-46 instead of 49-55 ms,
+and a confirmation took 0.3 instead of 3.3 ms. The p99 was 83-132 against 95-117 ms. On noisier machines a confirmation took a mean of 1.5-2.6 ms, because it needs the third fastest follower.
 
 An independent test, by a model, ran 112 faults on real processes with round trips of 10 and 30 ms, and found no broken promise. Damaged state was tested only in the simulator, where 500 random
 schedules also passed with the storing forced on. Five planted bugs show that the schedules of `stored_hashes_test.go` can fail.
 
 ## Wrong guesses
 
+- I expected 3 ms more if the leader also synced its hash after `Apply`, as one of the three. In three alternating runs on 12 groups, the p50 was 53, 50 and 58 ms with that and 49, 54 and 48 ms without,
+  and a start took 11.9-12.5 against 11.0-12.3 ms. The followers were fairly quiet then, and the feed was not. It costs the leader an fsync per entry, so it was not kept.
 - I took the round trip from the statuses. They pass the state stage, so an overloaded machine measured 3-8 ms and added the fsyncs when it could least afford them. Heartbeats measured 0.3 ms.
 - A contradicted replica waited for a logged confirmation. When all five had been damaged differently, none came.
 - A rebuilt replica counted as a witness once it voted. The two remaining holders reloaded at the same moment, and the new leader heard no objection.
