@@ -306,6 +306,9 @@ func (n *Node) stepRaft(message *raftpb.Message) {
 func (n *Node) handleTick() {
 	n.stage.After(n.config.getTickInterval(), n.handleTick)
 	n.tickCount++
+	if len(n.snapshots.outgoing) > 0 {
+		n.wakes = wakeMeter{} // The transfer keeps this stage busy.
+	}
 	n.wakes.recordTick(n.stage.Now(), n.config.getTickInterval())
 	n.sendSurveyProbes()
 	if n.haltReason != "" {

@@ -13,7 +13,7 @@ const (
 )
 
 // wakeMeter measures how late the ticks of the log stage are. Each hand-off between threads waits as long, whatever
-// withholds the processor. The stage's own callbacks are short in every role.
+// withholds the processor. The stage's own callbacks are short, except while it sends a snapshot.
 type wakeMeter struct {
 	// samples has the latest first.
 	samples   [wakeSampleCount]time.Duration
