@@ -183,6 +183,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Threads, socket loops and other tuning](stage-threads.md)
 - [Why the main job was slower than in the third release](latency-of-the-main-job.md)
 - [Reading cached rows from a mapping](mapped-segments.md)
+- [Moving work off slow machines](moving-leadership.md)
 
 ### Developer tools
 
