@@ -110,7 +110,7 @@ func (w *rowWriter) handleResult(err error) {
 // completeJob lets other events run between the steps. It abandons the job of a store that a snapshot has replaced.
 func (w *rowWriter) completeJob(store *memory.CellStore, job memory.Job) {
 	if store == w.machine.cells && w.isStateUsable() && !job.Complete() {
-		w.loop.Submit(platform.QueueRows, func() func() { return func() { w.completeJob(store, job) } })
+		w.loop.After(0, func() { w.completeJob(store, job) })
 		return
 	}
 	w.isRunning = false

@@ -9,8 +9,12 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/rowstore"
 )
 
-// maxCompletedMoves bounds the work of one Job.Complete to about 0.3 ms.
-const maxCompletedMoves = 2048
+const (
+	// One Job.Complete follows each entry of a busy group, so it applies only pacedMoveCount moves, in about 0.1 ms. While the
+	// next spill is due, it applies maxCompletedMoves.
+	pacedMoveCount    = 256
+	maxCompletedMoves = 2048
+)
 
 // spillPrefetchDistance is the number of cells between the prefetch of a cell and its copy.
 const spillPrefetchDistance = 8
@@ -215,6 +219,9 @@ func (r *rewrite) applyMoves() {
 		r.target, r.nextRowIndex = t.disk.addFile(r.outputs[0]), 0
 	}
 	count := min(maxCompletedMoves, r.target.GetRowCount()-r.nextRowIndex)
+	if !t.disk.store.IsSpillDue() {
+		count = min(count, pacedMoveCount)
+	}
 	for batch := range slices.Chunk(r.moves[:count], loadBatchSize) {
 		for _, m := range batch {
 			t.prefetches.Add(t.disk.index.getRegion(m.key))
