@@ -9,4 +9,6 @@
 **Cost.** The index has only the days of starts, and nothing knows which children a program starts. So any open transaction of an executable that lacks one of the deployment's programs prevents the removal,
 if it began no later than the day of the replacement.
 
+**Regression.** The automatic removal shared that check, so every group kept a fallback instead of only the parent's. `TestChildStartsOnTheReleaseThatWasActiveAtItsParentsStart` failed in CI, and the two now have separate checks.
+
 **Test.** `TestFallbackOfAChildCannotBeRemovedWhileItsParentIsOpen`.

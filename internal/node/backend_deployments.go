@@ -20,7 +20,7 @@ func (n *node) listUnusedDeployments(ctx context.Context) (ids []string) {
 		return nil
 	}
 	for _, status := range list.Deployments {
-		if deploy.CheckRemoval(status) == nil {
+		if deploy.CheckUnused(status) == nil {
 			ids = append(ids, status.Id)
 		}
 	}

@@ -184,8 +184,8 @@ func CheckStoredInAllGroups(status *reprisev1.DeploymentStatus, groupCount int) 
 	return nil
 }
 
-// CheckRemoval returns an error if a route or an open transaction of any group uses the deployment, or a child of one may need it.
-func CheckRemoval(status *reprisev1.DeploymentStatus) *reprisev1.Error {
+// CheckUnused returns an error if a route or an open transaction of any group uses the deployment.
+func CheckUnused(status *reprisev1.DeploymentStatus) *reprisev1.Error {
 	for _, group := range status.Groups {
 		switch {
 		case len(group.RoutedPrograms) > 0:
@@ -196,6 +196,15 @@ func CheckRemoval(status *reprisev1.DeploymentStatus) *reprisev1.Error {
 			return reprisev1.NewError(failedPrecondition, "deployment %.12s has %d open transactions in group %d; migrate or cancel them, or let them end",
 				status.Id, group.OpenTransactionCount, group.Group)
 		}
+	}
+	return nil
+}
+
+// CheckRemoval adds to CheckUnused that no group of status may need the deployment for a child. Only a parent's group has to
+// keep it, because the child's group can copy it from there.
+func CheckRemoval(status *reprisev1.DeploymentStatus) *reprisev1.Error {
+	if err := CheckUnused(status); err != nil {
+		return err
 	}
 	for _, group := range status.Groups {
 		if group.MayBeFallback {
