@@ -12,8 +12,6 @@ import (
 const (
 	// SettlingTime is how long after a fault's end the cluster still counts as disturbed for timers.
 	SettlingTime = 5 * time.Second
-	// inheritedLeaseTime is how long a new leader that inherits fetches may defer its timers.
-	inheritedLeaseTime = 1650 * time.Millisecond
 	// minLatencySampleCount is the least number of contracts from which a p99 is computed.
 	minLatencySampleCount = 100
 )
@@ -129,8 +127,8 @@ func measureDeadlineLateness(x *index, e *Evaluation) {
 			!x.isDisturbed(deadline.Add(-SettlingTime), deadline.Add(clockTolerance), nil) {
 			dueTime := deadline
 			for _, upgrade := range x.getCommands(record.RaiseVersion) {
-				if resumed := upgrade.Ended.Add(inheritedLeaseTime); upgrade.Began <= deadline && deadline < resumed {
-					dueTime = resumed
+				if upgrade.Began <= deadline && deadline < upgrade.Ended {
+					dueTime = upgrade.Ended
 				}
 			}
 			samples = append(samples, sample{t.outcome.Received.Sub(dueTime), fmt.Sprintf("%s at %v", t.id, deadline)})
