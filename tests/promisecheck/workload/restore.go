@@ -93,7 +93,12 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 	if err := restored.recordRestoredState(); err != nil {
 		return err
 	}
-	if err := restored.releaseIdempotentEndpoints(); err != nil {
+	// With a later time, the release would keep the requests of the overdue contracts held.
+	sourceStopTime := "now"
+	if len(backup.overdueProofs) > 0 {
+		sourceStopTime = backup.startTime.UTC().Format(time.RFC3339Nano)
+	}
+	if err := restored.releaseIdempotentEndpoints(sourceStopTime); err != nil {
 		return err
 	}
 	resolutionsPath := backup.Directory + "-resolutions.jsonl"
@@ -183,10 +188,10 @@ func (w *Workload) recordRestoredState() error {
 }
 
 // releaseIdempotentEndpoints passes empty lists, because the restored cluster has a feed of its own.
-func (w *Workload) releaseIdempotentEndpoints() (err error) {
+func (w *Workload) releaseIdempotentEndpoints(sourceStopTime string) (err error) {
 	for _, endpoint := range []string{schema.IdempotentFeed, schema.ConfirmFeed} {
 		err = errors.Join(err, w.writer.RecordCommand(record.ReleaseEndpoint, endpoint, record.Success, func() error {
-			return w.operator.RunCommand("restore", "release", endpoint, "--processed", os.DevNull)
+			return w.operator.RunCommand("restore", "release", endpoint, "--processed", os.DevNull, "--source-stopped-at", sourceStopTime)
 		}))
 	}
 	return err
