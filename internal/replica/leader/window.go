@@ -15,6 +15,9 @@ import (
 // bytesPerSlot lets a large transaction occupy more slots, so that a full window stays within what followers replay at once.
 const bytesPerSlot = 8 << 10
 
+// The commands of one entry can wake thousands of transactions without an allowance.
+const minBurstSize, burstDivisor = 1024, 4
+
 // countActiveItems omits what waits for an endpoint or another group, and what is slow by itself: tasks with a worker of
 // their own, and transactions whose replay had to be requested again. A fetch whose replay fails stays in the gate, so
 // the gate gets only half of the window.
@@ -51,10 +54,10 @@ func (d *dispatcher) adaptWindow(entry *enginepb.Entry, chunkSlotCount int, comm
 }
 
 // startWork passes all of work except the fetches to the components. The steps that a backlog of chunks enables are a
-// backlog too, and so refuse no start.
+// backlog too, and so refuse no start. So are those of an entry that fills over 1/burstDivisor of the window with them.
 func (d *dispatcher) startWork(work *stateview.Work, isChunkBacklog bool) {
 	class := scheduler.ClassStep
-	if isChunkBacklog {
+	if isChunkBacklog || len(work.Runnable) > max(minBurstSize, d.scheduler.GetWindow()/burstDivisor) {
 		class = scheduler.ClassBacklog
 	}
 	d.admission.AddChildStarts(work.StartChecks, work.ScheduledStarts)

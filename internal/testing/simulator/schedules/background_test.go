@@ -102,3 +102,17 @@ func TestBurstOfSleepsDelaysNoOtherTransaction(t *testing.T) {
 		s.require(duration <= maxBurstDuration, "the burst has taken %v, expected at most %v", duration, maxBurstDuration)
 	})
 }
+
+// Each publication wakes its first 32 waiters without an allowance.
+func TestCommitWithManyPublicationsDelaysNoOtherTransaction(t *testing.T) {
+	const commandDuration, interval, maxLatency = 200 * time.Microsecond, 3 * time.Millisecond, 250 * time.Millisecond
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		ids := s.startBurst(2000, burstSubscription)
+		s.setApplyDurations(commandDuration, 0)
+		s.measureLatency(interval, s.newTimeCondition(2*time.Second))
+		s.startScript(0, slices.Repeat([]script.Instruction{{Kind: script.KindSend, Sources: burstSubscription.Sources}}, 64)...)
+		latency := s.measureLatency(interval, s.newOutcomeCondition(ids))
+		s.t.Logf("latency %v", latency)
+		s.require(latency <= maxLatency, "another transaction has taken %v, expected at most %v", latency, maxLatency)
+	})
+}
