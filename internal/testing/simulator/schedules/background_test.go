@@ -1,6 +1,7 @@
 package schedules
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,27 +9,57 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// measureLatency starts one transaction in group 0 per interval, until isDone. It returns the longest time from a start
-// to its commit. No start may be refused.
-func (s *scenario) measureLatency(interval time.Duration, isDone func() bool, instructions ...script.Instruction) time.Duration {
+const ordinaryInterval, maxOrdinaryLatency = 3 * time.Millisecond, 180 * time.Millisecond
+
+// runOrdinaryLoad starts one transaction in group 0 per interval, until isDone. It returns an error if a start fails,
+// or has taken over maxLatency to commit.
+func (s *scenario) runOrdinaryLoad(interval, maxLatency time.Duration, isDone func() bool, instructions ...script.Instruction) error {
 	s.t.Helper()
-	var stream startStream
 	var latencies []time.Duration
-	startCount := 0
+	var lastFailure *reprisev1.Error
+	startCount, failureCount := 0, 0
 	for endTime := s.World.Now() + time.Minute; !isDone(); startCount++ {
 		s.require(s.World.Now() < endTime, "the load has lasted one minute")
 		id, startTime := s.newName("ordinary", 0), s.World.Now()
-		s.OnOutcome(id, func(*reprisev1.Transaction) { latencies = append(latencies, s.World.Now()-startTime) })
-		s.offerStarts(&stream, nil, newStart(id, 0, instructions...))
+		// The outcome stream of the simulated client would add its own retries.
+		var awaitCommit func()
+		awaitCommit = func() {
+			if s.findOpen(0, id) == nil {
+				latencies = append(latencies, s.World.Now()-startTime)
+			} else {
+				s.World.After(ordinaryInterval, awaitCommit)
+			}
+		}
+		request := &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{newStart(id, 0, instructions...)}}
+		s.SubmitAt(s.FindLeader(0), request, func(response *reprisev1.SubmitResponse, err *reprisev1.Error) {
+			if failure := checker.ListResults(response, err, 1)[0].Error; failure != nil {
+				failureCount, lastFailure = failureCount+1, failure
+			} else {
+				awaitCommit()
+			}
+		})
 		s.World.RunFor(interval)
 	}
-	s.runUntil("each start is refused or has ended", func() bool { return len(latencies)+stream.refusalCount == startCount })
-	s.require(stream.refusalCount == 0, "%d of %d starts are refused: %s", stream.refusalCount, startCount, stream.lastRefusal)
-	return slices.Max(latencies)
+	s.runUntil("a start has failed or all have ended", func() bool { return failureCount > 0 || len(latencies) == startCount })
+	if failureCount > 0 {
+		return fmt.Errorf("%d of %d starts have failed, the last with {%v}", failureCount, startCount, lastFailure)
+	}
+	s.t.Logf("the longest latency is %v", slices.Max(latencies))
+	if latency := slices.Max(latencies); latency > maxLatency {
+		return fmt.Errorf("an ordinary transaction has taken %v, expected at most %v", latency, maxLatency)
+	}
+	return nil
+}
+
+func (s *scenario) requireDurationSince(startTime, maxDuration time.Duration) {
+	s.t.Helper()
+	s.require(s.World.Now()-startTime <= maxDuration, "the backlog has taken %v, expected at most %v", s.World.Now()-startTime, maxDuration)
 }
 
 func (s *scenario) newTimeCondition(duration time.Duration) func() bool {
@@ -55,64 +86,63 @@ func (s *scenario) setApplyDurations(commandDuration, chunkByteDuration time.Dur
 
 func TestWakeUpKeepsTheQueueOfAnEndpointShort(t *testing.T) {
 	// The endpoint has two slots, and serves about 180 requests per second.
-	const burstCount, interval, maxLatency, maxBurstDuration = 800, 25 * time.Millisecond, 1200 * time.Millisecond, 7 * time.Second
+	const interval, maxLatency = 25 * time.Millisecond, 1200 * time.Millisecond
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		fetch := script.Instruction{Kind: script.KindFetch, Key: script.ReadOnlyEndpoint}
-		ids := s.startBurst(burstCount, burstSubscription, fetch)
-		s.measureLatency(interval, s.newTimeCondition(2*time.Second), fetch)
+		ids := s.startBurst(800, burstSubscription, fetch)
+		testkit.RequireNoError(s.t, s.runOrdinaryLoad(interval, maxLatency, s.newTimeCondition(2*time.Second), fetch))
 		startTime := s.World.Now()
 		s.Publish(newMessage(script.NewsTopic, burstKey, "publication"))
-		latency := s.measureLatency(interval, s.newOutcomeCondition(ids), fetch)
-		duration := s.World.Now() - startTime
-		s.t.Logf("latency %v, duration %v", latency, duration)
-		s.require(latency <= maxLatency, "another transaction has taken %v, expected at most %v", latency, maxLatency)
-		s.require(duration <= maxBurstDuration, "the burst has taken %v, expected at most %v", duration, maxBurstDuration)
+		testkit.RequireNoError(s.t, s.runOrdinaryLoad(interval, maxLatency, s.newOutcomeCondition(ids), fetch))
+		s.requireDurationSince(startTime, 7*time.Second)
 	})
 }
 
+// runReturningGroup releases the queued answers of group 1 beside local transactions, each of which has two commands. It
+// returns the result of runOrdinaryLoad.
+func (s *scenario) runReturningGroup(commandDuration time.Duration) error {
+	const chunkByteDuration, maxLatency = 40 * time.Microsecond, 750 * time.Millisecond
+	ids := s.queueRemoteAnswers()
+	s.setApplyDurations(commandDuration, chunkByteDuration)
+	testkit.RequireNoError(s.t, s.runOrdinaryLoad(ordinaryInterval, maxLatency, s.newTimeCondition(time.Second)))
+	s.World.SetMessageFilter(nil)
+	return s.runOrdinaryLoad(ordinaryInterval, maxLatency, s.newOutcomeCondition(ids))
+}
+
+var returningGroupOptions = simulator.Options{GroupCount: 2, Settings: topology.Settings{MaxBacklog: 128}}
+
 func TestBacklogOfAReturningGroupDelaysNoLocalTransaction(t *testing.T) {
-	// The ordinary load takes a third of the capacity of Apply.
-	const commandDuration, chunkByteDuration, interval = 500 * time.Microsecond, 40 * time.Microsecond, 3 * time.Millisecond
-	const maxLatency, maxRecoveryDuration = 750 * time.Millisecond, 10 * time.Second
-	options := simulator.Options{GroupCount: 2, Settings: topology.Settings{MaxBacklog: 128}}
-	runSchedule(t, "", options, func(s *scenario) {
-		ids := s.queueRemoteAnswers()
-		s.setApplyDurations(commandDuration, chunkByteDuration)
-		s.measureLatency(interval, s.newTimeCondition(time.Second))
+	runSchedule(t, "", returningGroupOptions, func(s *scenario) {
 		startTime := s.World.Now()
-		s.World.SetMessageFilter(nil)
-		latency := s.measureLatency(interval, s.newOutcomeCondition(ids))
-		duration := s.World.Now() - startTime
-		s.t.Logf("latency %v, duration %v", latency, duration)
-		s.require(latency <= maxLatency, "a local transaction has taken %v, expected at most %v", latency, maxLatency)
-		s.require(duration <= maxRecoveryDuration, "the backlog has taken %v, expected at most %v", duration, maxRecoveryDuration)
+		testkit.RequireNoError(s.t, s.runReturningGroup(ordinaryInterval/6))
+		s.requireDurationSince(startTime, 10*time.Second)
+	})
+}
+
+// The local transactions take 80% of the capacity of Apply. The least rate of the backlog then exceeds the rest.
+func TestKnownIssueBacklogDisplacesTheClientsOfABusyGroup(t *testing.T) {
+	runSchedule(t, "", returningGroupOptions, func(s *scenario) {
+		testkit.ExpectFailure(s.t, s.runReturningGroup(ordinaryInterval*2/5))
 	})
 }
 
 func TestBurstOfSleepsDelaysNoOtherTransaction(t *testing.T) {
-	const commandDuration, interval, maxLatency, maxBurstDuration = 200 * time.Microsecond, 3 * time.Millisecond, 250 * time.Millisecond, 2 * time.Second
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		ids := s.startBurst(2000, newSelect(time.Second))
-		s.setApplyDurations(commandDuration, 0)
+		s.setApplyDurations(200*time.Microsecond, 0)
 		startTime := s.World.Now() + time.Second
-		latency := s.measureLatency(interval, s.newOutcomeCondition(ids))
-		duration := s.World.Now() - startTime
-		s.t.Logf("latency %v, duration %v", latency, duration)
-		s.require(latency <= maxLatency, "another transaction has taken %v, expected at most %v", latency, maxLatency)
-		s.require(duration <= maxBurstDuration, "the burst has taken %v, expected at most %v", duration, maxBurstDuration)
+		testkit.RequireNoError(s.t, s.runOrdinaryLoad(ordinaryInterval, maxOrdinaryLatency, s.newOutcomeCondition(ids)))
+		s.requireDurationSince(startTime, 2*time.Second)
 	})
 }
 
 // Each publication wakes its first 32 waiters without an allowance.
 func TestCommitWithManyPublicationsDelaysNoOtherTransaction(t *testing.T) {
-	const commandDuration, interval, maxLatency = 200 * time.Microsecond, 3 * time.Millisecond, 250 * time.Millisecond
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		ids := s.startBurst(2000, burstSubscription)
-		s.setApplyDurations(commandDuration, 0)
-		s.measureLatency(interval, s.newTimeCondition(2*time.Second))
+		s.setApplyDurations(200*time.Microsecond, 0)
+		testkit.RequireNoError(s.t, s.runOrdinaryLoad(ordinaryInterval, maxOrdinaryLatency, s.newTimeCondition(2*time.Second)))
 		s.startScript(0, slices.Repeat([]script.Instruction{{Kind: script.KindSend, Sources: burstSubscription.Sources}}, 64)...)
-		latency := s.measureLatency(interval, s.newOutcomeCondition(ids))
-		s.t.Logf("latency %v", latency)
-		s.require(latency <= maxLatency, "another transaction has taken %v, expected at most %v", latency, maxLatency)
+		testkit.RequireNoError(s.t, s.runOrdinaryLoad(ordinaryInterval, maxOrdinaryLatency, s.newOutcomeCondition(ids)))
 	})
 }
