@@ -30,8 +30,9 @@ const (
 	maxCreditDuration = 250 * time.Millisecond
 	// A group counts as serving clients, or as overloaded by them, for clientMemory after the last sign of that.
 	clientMemory = time.Second
-	// Yielding helps nobody without clients, or once their overload has lasted lastingOverload. A class then gets at least
-	// one window per backgroundPeriod.
+	// Yielding helps nobody without clients, or once their overload has lasted lastingOverload or caused a wait of
+	// severeWait. A class then gets at least one window per backgroundPeriod.
+	severeWait       = 500 * time.Millisecond
 	lastingOverload  = 2 * clientMemory
 	backgroundPeriod = 500 * time.Millisecond
 )
@@ -120,7 +121,7 @@ func (s *Scheduler) GetSpareCount() int { return max(0, s.spareCount) }
 func (s *Scheduler) beginBackgroundRound(elapsed time.Duration) {
 	s.observeClients()
 	l, isLimiting, minRate := &s.loadLimiter, false, 0.0
-	if s.now >= s.clientsEndTime || s.now-s.overloadStartTime >= lastingOverload {
+	if !s.IsServingPromptly() {
 		minRate = float64(s.window.size) / backgroundPeriod.Seconds()
 	}
 	for index := range s.classes {
@@ -151,13 +152,16 @@ func (s *Scheduler) observeClients() {
 			if wait > s.GetMaxWait(ClassStart) {
 				s.overloadEndTime = s.now + clientMemory
 			}
+			if wait > s.GetMaxWait(ClassStart)+severeWait {
+				s.overloadStartTime = s.now - lastingOverload
+			}
 		}
 	}
 }
 
-// IsServingPromptly reports whether the group gets starts or messages from clients, and these hardly wait.
+// IsServingPromptly reports whether the group gets starts or messages from clients, and these wait at most briefly.
 func (s *Scheduler) IsServingPromptly() bool {
-	return s.now < s.clientsEndTime && s.now >= s.overloadEndTime
+	return s.now < s.clientsEndTime && s.now-s.overloadStartTime < lastingOverload
 }
 
 // endBackgroundRound follows the grants of a Dispatch.
