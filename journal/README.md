@@ -17,6 +17,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Limits of waits, cancellations and replay that have no fix](limits-without-a-fix.md)
 - [A server that processes a stream beyond its GOAWAY](streams-beyond-goaway.md)
 - [A reused term hid lost commits](reused-term.md)
+- [The compatibility test sent a request to the bank of its recording](recording-bank-got-a-later-request.md)
 - [Checks that had been relaxed or deleted, and a split of two against two](restored-checks.md)
 - [An expired node certificate kept its access](expired-node-certificate.md)
 - [One token's incomplete uploads displaced all others](incomplete-uploads.md)

@@ -23,6 +23,9 @@ const (
 	// bankRefusing answers "silent" with 503 too, so that no request stays in flight.
 	bankRefusing
 	bankServing
+	// bankReplaced answers every request with 429. The recorded configuration still has this bank's URL and timeout, and
+	// a restarted leader uses it until a majority has reported its topology files.
+	bankReplaced
 )
 
 const (
@@ -103,6 +106,9 @@ func (b *mockBank) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 func (b *mockBank) processRequest(body, key string) (status int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.mode == bankReplaced {
+		return http.StatusTooManyRequests
+	}
 	earlier, isKnown := b.requests[body]
 	if isKnown && earlier.Key != key {
 		b.Errorf("the request %q has the idempotency key %q, expected %q", body, key, earlier.Key)

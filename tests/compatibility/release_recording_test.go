@@ -189,6 +189,7 @@ func (w *workspace) recordRelease(release previousrelease.Release, formatVersion
 		c.Fatal(err)
 	}
 	recorded.LoadCount, recorded.ClusterTimestamps = background.startedCount.Load(), c.commits.copyTimestamps()
+	c.bank.setMode(bankReplaced)
 	recorded.Requests = c.bank.copyRequests()
 
 	if !w.Run("reference", recorded.addReferenceKeys) {
