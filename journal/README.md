@@ -185,6 +185,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Why the main job was slower than in the third release](latency-of-the-main-job.md)
 - [Reading cached rows from a mapping](mapped-segments.md)
 - [Moving work off slow machines](moving-leadership.md)
+- [Two followers return at 30,000/s](returning-followers.md)
 - [The regression since the third release, and small savings](small-cpu-savings.md)
 
 ### Developer tools
