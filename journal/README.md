@@ -593,3 +593,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Removing a child's fallback aborted its parents](removal-of-a-fallback.md)
 - [A migration from an earlier SDK accepted a changed type](migration-from-sdk-without-types.md)
 - [A move evicted a value that its own entry needed](move-evicts-value-of-its-entry.md)
+- [A burst of a slow program escaped its share of workers](first-tasks-of-a-slow-program.md)

@@ -46,6 +46,9 @@ The machine had a load average of 80-105 on 32 cores, so only the ratio to a con
 | Before | 138, 195, 139 | 224, 318, 251 | 107, 155, 112 | 1.25-1.29 |
 | After | 75, 84, 66 | 140, 157, 129 | 111, 125, 100 | 0.66-0.68 |
 
+On 12 groups of separate machines at the same rate per group, the typical read took 65-73 ms before, beside contracts of 49-55 ms. With this and the other changes of that time it took 35-46 ms, beside 48-56 ms.
+Those series ran at different times, so compare the ratios: 1.3 and 0.6-0.9. **The goal of 20 ms is missed.**
+
 An independent check, by a model, recorded 36,000 reads on three groups under 86 faults and moves, and found no wrong answer. The same load caught a build that ignores the homes' clocks within 25 s.
 It did not run real processes with skewed clocks.
 
@@ -53,6 +56,10 @@ It did not run real processes with skewed clocks.
 
 The fastest variant sampled at the request's arrival, and required the read index only before the values left. That keeps the documented promise, because a leader has applied whatever it has reported.
 But the simulator requires more: a read includes every commit that is in a committed entry, reported or not. Thirteen schedules failed, and the variant was dropped instead of the check.
+
+A home that has no chunk to send raises no watermark. So its answer also named its last chunk, and counted as a watermark once that chunk was applied, and the second wait asked again. In the simulator with
+12 groups, that gave 20.9 instead of 21.1 ms, and 29.4 instead of 33.3 ms with a slow group. On 12 groups of separate machines, three alternating runs gave 38, 40 and 42 ms against 46, 40 and 37 ms.
+It doubles the queries, and was dropped. It was not tried on 48 groups.
 
 ## What remains
 
