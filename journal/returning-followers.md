@@ -20,6 +20,7 @@ run with half as many contracts on a busy machine took 28.7 s.
 
 **The p99 missed its limit, at 1,041 ms.** Single intervals of 5 s had 77 to 185 ms, and two had 738 and 1,295 ms. Those two included a needless handover, which [was then fixed](moving-leadership.md), but also the download.
 The run was not repeated on a quiet machine, so the cause is not isolated. One group is near its capacity at that rate: on a busy machine it fell seconds behind before the followers had returned.
+At 15,000/s with 1 million suspended, one run on that busy machine met both limits, with 19.7 s and 101 ms.
 
 ## Not built
 
