@@ -187,6 +187,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Moving work off slow machines](moving-leadership.md)
 - [Two followers return at 30,000/s](returning-followers.md)
 - [The regression since the third release, and small savings](small-cpu-savings.md)
+- [Background work yields by latency](background-load-limit.md)
 
 ### Developer tools
 
@@ -594,3 +595,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A migration from an earlier SDK accepted a changed type](migration-from-sdk-without-types.md)
 - [A move evicted a value that its own entry needed](move-evicts-value-of-its-entry.md)
 - [A burst of a slow program escaped its share of workers](first-tasks-of-a-slow-program.md)
+- [One refusal stopped a client's messages for a second](first-refusal-stops-messages.md)
