@@ -23,7 +23,8 @@ A mapping had been rejected for three reasons:
   The suspension at first lasted 5 s. When `perf` attached to a cluster, six of ten nodes then read ahead for seconds, presumably because a page fault that is retried counts as major.
 - **A read error is a signal.** `debug.SetPanicOnFault` turns it into a failed copy. The ordinary read follows, and reports the error.
   An independent test truncated or overwrote 23 live segments under load: each node was rebuilt, and none crashed.
-- **Mapped pages count as resident memory.** That remains. `freight` now leaves mapped files out of the bytes per suspended contract and of the soak run's memory, but not out of the peak.
+- **Mapped pages count as resident memory.** That remains. `freight` now leaves a node's mapped files out of the bytes per suspended contract and of the soak run's memory, but not out of the peak.
+  It at first left out those of the workers too. `TestUsageIncludesWorkersAndExitedProcesses` then failed now and then, because the nodes' heaps differ by more than the rest of a worker's memory.
 
 ## Measurements
 

@@ -21,13 +21,15 @@ type Usage struct {
 	// CPUTime is user plus system time since Start, including processes that have exited. It never
 	// decreases. Its resolution is 10 ms per process.
 	CPUTime time.Duration
-	// ResidentBytes excludes the pages of mapped files, which belong to the page cache.
+	// ResidentBytes excludes the pages of a node's mapped files, because its segments belong to the page cache.
 	ResidentBytes int64
 	// WorkerResidentBytes is the part of ResidentBytes that belongs to workers.
 	WorkerResidentBytes int64
 	// PeakResidentBytes adds up the kernel's high-water marks of a node and its live workers, and keeps
 	// the highest sum that GetUsage or a kill has seen. It includes the pages of mapped files.
 	PeakResidentBytes int64
+	// mappedFileBytes is set by sumUsage, for its own process only.
+	mappedFileBytes int64
 }
 
 // ClusterUsage holds the usage of each node and the sums over all nodes.
@@ -65,7 +67,7 @@ func (n *node) sampleUsage(table processTable) Usage {
 		n.process.cpuTime = max(n.process.cpuTime, sample.CPUTime)
 		n.peakResidentBytes = max(n.peakResidentBytes, sample.PeakResidentBytes)
 		usage.CPUTime += n.process.cpuTime
-		usage.ResidentBytes, usage.WorkerResidentBytes = sample.ResidentBytes, sample.WorkerResidentBytes
+		usage.ResidentBytes, usage.WorkerResidentBytes = sample.ResidentBytes-sample.mappedFileBytes, sample.WorkerResidentBytes
 	}
 	usage.PeakResidentBytes = n.peakResidentBytes
 	return usage
@@ -104,7 +106,8 @@ func (t processTable) sumUsage(processID int) Usage {
 	status, _ := process.NewStatus()
 	usage := Usage{
 		CPUTime:           time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * clockTick,
-		ResidentBytes:     int64(status.VmRSS - status.RssFile),
+		ResidentBytes:     int64(status.VmRSS),
+		mappedFileBytes:   int64(status.RssFile),
 		PeakResidentBytes: int64(status.VmHWM),
 	}
 	for _, child := range t[processID] {
@@ -113,7 +116,7 @@ func (t processTable) sumUsage(processID int) Usage {
 			usage.addUsage(t.sumUsage(child.PID))
 		}
 	}
-	usage.WorkerResidentBytes = usage.ResidentBytes - int64(status.VmRSS-status.RssFile)
+	usage.WorkerResidentBytes = usage.ResidentBytes - int64(status.VmRSS)
 	return usage
 }
 
