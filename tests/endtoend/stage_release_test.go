@@ -85,14 +85,17 @@ func TestMovedParentKeepsTheFallbackOfItsMigration(t *testing.T) {
 	c.requireCommand(true, "", "deploy", selectProgram(t, c.first, "child-3").path)
 	_, err := c.cluster.Resize(c.ctx, 2)
 	c.requireNoError(err)
-	movedCount := 0
+	// A resize prefers empty shards, so it may have moved none of the transactions.
+	movedIDs := ids[:len(ids)/2]
+	for _, id := range movedIDs {
+		c.runClusterCommand(true, "", "move", fmt.Sprint(keyspace.GetTransactionShard(id)), "1")
+	}
 	for _, id := range ids {
 		c.sendProof(id, "proof")
-		movedCount += c.requireOutcome(id, "").Group
+		if group := c.requireOutcome(id, "").Group; group != 1 && slices.Contains(movedIDs, id) {
+			t.Errorf("%s has ended in group %d, expected 1", id, group)
+		}
 		c.requireResult(id+"/credit", `"seven"`)
-	}
-	if movedCount == 0 {
-		t.Errorf("none of %d transactions has moved", len(ids))
 	}
 }
 
