@@ -53,6 +53,9 @@ Two groups at 30,000/s on 32 cores, with a capacity of 48,300/s assumed. Every r
 On 12 groups of separate machines with 20,000 woken, the others' p99 fell from 508, 521 and 923 ms to 166, 305 and 138 ms, against 112-178 ms without a burst. The burst took 0.50-1.15 s instead of 0.63-1.10 s.
 Those builds differ in other changes too. Two thousand parents with 1,000 children each stopped unrelated commits for at most 0.3 s.
 
+A last series on the final build met a host with 141-997 s of steal time per run. The partition did not recover, and unaffected contracts waited 25 s (595 s of steal time). Five other runs reached their timeout of 130 s
+without a result. `publications`, `lock-grants`, `deadlines`, `feed-outage`, `restart`, `overload` and `followers` are therefore not measured at full size on that build.
+
 ## What failed
 
 - **A backlog of chunks under the latency limit.** The unaffected p99 was 134 and 157 ms in two of three runs, but the streams stayed long, both groups blocked their completions, and no run recovered.
