@@ -71,14 +71,13 @@
 //
 // Five times a second, a node also stores the latest state hash that a peer has had too. After a restart it compares its
 // state at that entry with the stored hash. Until then it is not ready, serves nothing and writes no snapshot.
-// A distant follower also stores the hashes that the log does not have yet; see replica/stored_hashes.go.
 //
 // # Snapshots and the log
 //
 //   - consensus/identity: Cluster ID, group, slot and Raft ID. Without it the directory counts as empty.
 //   - consensus/log/: The Raft log.
 //   - consensus/used_slots: The peers that have had log entries, which reveals disks that were initialized again.
-//   - consensus/confirmed_state: The state hashes for the replay check.
+//   - consensus/confirmed_state: The log index and state hash for the replay check.
 //   - consensus/snapshots/NAME/: manifest, with the log position, membership and file checksums, and the files in state/.
 //   - data/NUMBER/: A working copy of the counters and maps. A restart deletes every numbered entry of data/, so store
 //     nothing there.

@@ -52,8 +52,6 @@ type Status struct {
 	// node knows. A node's own bit also requires that its disk is established as current. A node that
 	// is merely unreachable keeps its bit.
 	VoterSlots uint8
-	// HasRejoined means that the node's Raft ID is not the one with which its group was created.
-	HasRejoined bool
 }
 
 // roleState is the part of Status whose changes Application.ChangeRole reports.
@@ -88,7 +86,6 @@ func (n *Node) getStatus() Status {
 
 		IsReceivingSnapshot: n.snapshots.incoming != nil,
 		IsHalted:            n.haltReason != "",
-		HasRejoined:         n.identity.GetJoinTerm() != 0,
 	}
 }
 

@@ -49,7 +49,6 @@ const (
 	QueueArchiveSnapshot              // Uploads of snapshots and history, and the archive's retention.
 	QueueArchiveRead                  // Other accesses to the archive.
 	QueueRows                         // Writes and compactions of the segments of open transactions and messages.
-	QueueConfirmedState               // Writes of the state hashes for the replay check.
 	QueueLoad                         // The first of the queues that read committed data and rows ahead of Apply.
 
 	// QueueQuery is the first of the queues for reads of history other than those of QueueLookup.

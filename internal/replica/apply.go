@@ -45,9 +45,6 @@ func (r *Replica) Apply(index, term uint64, data []byte) {
 	if !r.checkConfirmation(index, confirmation) {
 		return
 	}
-	if confirmation.Index != 0 {
-		r.completeStoredHashes(term)
-	}
 	if isBridgeEntry(data) && !r.machine.isNewGroup() {
 		data = nil
 	}
@@ -170,8 +167,7 @@ func (r *Replica) handleOwnershipError(index uint64, err error) {
 func (r *Replica) distributeResult(position logPosition, entry *enginepb.Entry, result *engine.Result) {
 	state, index := r.machine.state, position.index
 	stateHash := state.GetAttestedHash()
-	own := entryHash{index, position.term, stateHash}
-	if err := r.replayCheck.checkEntry(own); err != nil {
+	if err := r.replayCheck.checkEntry(index, stateHash); err != nil {
 		r.stopForReplacement(err)
 		return
 	}
@@ -187,7 +183,8 @@ func (r *Replica) distributeResult(position logPosition, entry *enginepb.Entry, 
 	r.config.Statistics.recordTerm(r.consensus.GetStatus().Term)
 	if !r.IsLeading() {
 		// The leader's outputs wait for the confirmation, so it leaves before the audit and the replays.
-		r.reportAppliedHash(own)
+		r.appliedHash.Index, r.appliedHash.Term, r.appliedHash.Hash = index, position.term, stateHash
+		r.sendConfirmation()
 		r.flushFrames()
 	}
 	auditHash := stateHash
@@ -260,17 +257,13 @@ func (r *Replica) recordCommit(committed appliedEntry) {
 	r.archive.handleCommit(committed.archivePoint)
 }
 
-// sendConfirmation tells the leader the state hash after the last applied entry, and the hashes that were just stored.
-func (r *Replica) sendConfirmation(stored []entryHash) {
-	if r.mayConfirm() {
-		r.peers.SendToScheduler(r.config.Self.Group, &peerpb.Frame{Confirmation: &r.appliedHash, StoredHashes: encodeHashes(stored)})
-	}
-}
-
-// mayConfirm is false for a replica that is far behind, since a peer has long confirmed its last entry.
-func (r *Replica) mayConfirm() bool {
+// sendConfirmation tells the leader the state hash after the last applied entry. A replica that is far behind
+// sends none, since a peer has long confirmed that entry.
+func (r *Replica) sendConfirmation() {
 	index := r.appliedHash.Index
-	return index != 0 && !r.IsLeading() && !r.divergence.isDiverged && !r.replayCheck.isContradicted() && !r.isFarBehindCommitIndex(index)
+	if index != 0 && !r.IsLeading() && !r.divergence.isDiverged && !r.isFarBehindCommitIndex(index) {
+		r.peers.SendToScheduler(r.config.Self.Group, &peerpb.Frame{Confirmation: &r.appliedHash})
+	}
 }
 
 func (r *Replica) isFarBehindCommitIndex(index uint64) bool {

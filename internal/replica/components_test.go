@@ -77,7 +77,7 @@ func TestDivergenceSelectsRebuildOrReload(t *testing.T) {
 				}, index)
 				detector.recordPeerHashes(slot, []*peerpb.StateHash{{Index: index, Hash: hash}})
 			}
-			err := detector.handleTick(nil)
+			err := detector.handleTick()
 			isRebuild := errors.Is(err, platform.ErrCorrupt)
 			isReload := err != nil && !isRebuild
 			if hasStopped != test.expectsStop || isRebuild != test.expectsRebuild || isReload != test.expectsReload {

@@ -143,10 +143,9 @@ func (d *divergenceDetector) markDiverged(index uint64, cause string) {
 }
 
 // handleTick returns an error if the replica must be replaced. The error matches platform.ErrCorrupt for a rebuild.
-// contradiction is a further reason for a reload, or nil.
-func (d *divergenceDetector) handleTick(contradiction error) error {
+func (d *divergenceDetector) handleTick() error {
 	d.compareWithMajority()
-	suspicion := cmp.Or(contradiction, d.findSuspicion())
+	suspicion := d.findSuspicion()
 	if errors.Is(suspicion, errNoCommonHash) && !d.isDiverged {
 		d.alarms.raiseAlarm(alarmDiverged, statusTimeout, suspicion.Error()+"; each reloads its state from its disk, see docs/recovery.md")
 	}

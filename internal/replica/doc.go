@@ -48,8 +48,8 @@
 //  10. State.Apply (replica/engine/apply.go, channel/message.go): The message is matched with the waiting transaction, and
 //     becomes a choice.
 //  11. HandleApplied (replica/leader/admission/admission.go): On the scheduling stage, the write gets its result.
-//  12. AwaitConfirmation (replica/attestation/output_gate.go): The acknowledgment leaves once the entry's state hash is
-//     on three disks.
+//  12. AwaitConfirmation (replica/attestation/output_gate.go): The acknowledgment leaves once the entry's confirmation has
+//     committed.
 //
 // The transaction continues in attestation/fetch_gate.go, leader/fetches/scheduler.go, attestation/replayer.go,
 // attestation/collector.go, engine/home/commit.go and engine/participant/prepare.go, all in internal/replica.

@@ -15,7 +15,7 @@ func (r *Replica) scheduleReplayHeartbeat() {
 	r.config.Loop.After(max(time.Millisecond, r.configuration.getAttestationTimeout()/heartbeatsPerTimeout), func() {
 		r.isHeartbeatScheduled = false
 		if taskCount, _ := r.replayTasks.GetBacklog(); taskCount > 0 && !r.isStopped {
-			r.sendConfirmation(nil)
+			r.sendConfirmation()
 		}
 	})
 }

@@ -112,7 +112,7 @@ func Open(config Config) (*Replica, error) {
 	// The shard map is checked first, so that a wrong topology leaves the history untouched.
 	err := r.checkStoredLog()
 	if err == nil {
-		r.replayCheck, err = openReplayCheck(env, config.FileSystem, config.Directory, r.sendConfirmation)
+		r.replayCheck, err = openReplayCheck(env, config.FileSystem, config.Directory)
 	}
 	var record *archiveRecord
 	if err == nil {
@@ -199,7 +199,7 @@ func (r *Replica) openHistory() (err error) {
 
 // handleHistoryCorruption blames the replay for a contradiction with blocks that a confirmed state has produced.
 func (r *Replica) handleHistoryCorruption(cause error) {
-	if errors.Is(cause, history.ErrContradiction) && r.replayCheck.awaitsConfirmedHash() {
+	if errors.Is(cause, history.ErrContradiction) && r.replayCheck.isPending() {
 		cause = newReplayError(cause)
 	}
 	r.stopForReplacement(cause)

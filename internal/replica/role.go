@@ -39,10 +39,6 @@ func (r *Replica) updateLeadership() {
 	}
 	status, l := r.consensus.GetStatus(), r.leadership
 	r.peers.SetOwnLeader(status.Term, status.LeaderSlot)
-	if status.Term != l.followedTerm && status.LeaderSlot != platform.NoSlot && status.LeaderSlot != r.config.Self.Slot {
-		l.followedTerm = status.Term
-		r.sendStatus(status.LeaderSlot) // A new leader waits for the stored hashes.
-	}
 	r.abandonProposal(status)
 	if status.Role != consensus.RoleLeader || status.Term != l.term {
 		l.stopLeading()
@@ -64,7 +60,7 @@ func (r *Replica) updateLeadership() {
 		r.history.VerifyNotAhead(math.MaxInt64)
 	}
 	isStateUsable := r.history.IsComplete() && !r.divergence.isDiverged && !r.alarms.isActive(alarmLostState)
-	if mayLead, _ := r.checkStoredHashes(status.Term); mayLead && status.Serving && isClockReady && isStateUsable {
+	if status.Serving && isClockReady && isStateUsable {
 		r.startLeading(status.Term)
 	}
 }

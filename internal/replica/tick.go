@@ -22,7 +22,7 @@ func (r *Replica) handleTick() {
 		r.stopForReplacement(err)
 	}
 	r.configuration.updateConfiguration()
-	if err := r.divergence.handleTick(r.reviewContradiction()); err != nil {
+	if err := r.divergence.handleTick(); err != nil {
 		r.stopForReplacement(err)
 	}
 	r.rows.handleTick()
@@ -46,7 +46,7 @@ func (r *Replica) handleTick() {
 	// The statuses come last, so that they include the changes of this tick.
 	r.broadcastStatus()
 	// The confirmation that followed Apply may have been lost.
-	r.sendConfirmation(nil)
+	r.sendConfirmation()
 	r.config.Loop.After(statusInterval, r.handleTick)
 }
 
@@ -88,7 +88,6 @@ func (r *Replica) sendStatus(slot int) {
 	if r.IsServing() {
 		status.LeaderDeploymentRevision = r.machine.state.GetDeploymentRevision()
 	}
-	r.fillStoredHashes(status)
 	r.clock.FillStatus(slot, status)
 	r.archive.fillStatus(status)
 	r.handover.fillStatus(status)
@@ -107,7 +106,7 @@ func (r *Replica) receiveStatus(slot int, status *peerpb.Status) {
 	r.archive.receiveStatus(status)
 	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)
 	if !r.IsLeading() {
-		// An elected replica may be waiting for this peer's clock or stored hashes.
+		// An elected replica may be waiting for this peer's clock.
 		r.updateLeadership()
 		return
 	}

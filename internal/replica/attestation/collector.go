@@ -196,10 +196,6 @@ func (c *Collector) ReceiveAttestation(slot int, attestation *peerpb.Attestation
 		return
 	}
 	now, hadMajority := c.config.Loop.Now(), r.hasMajority()
-	if c.attesters.delays[slot].startTime != 0 {
-		// An attestation can overtake a confirmation that is being stored, which would have ended the series.
-		c.recordFirstConfirmation(r, slot, now)
-	}
 	r.answered |= 1 << slot
 	if hadMajority {
 		c.attesters.recordSlowdown(slot, now-r.waitStartTime, r.majorityDuration, now)

@@ -52,7 +52,6 @@
 // includes a chain over the outputs of all earlier entries, and two damaged replicas would have different hashes.
 // The next entry carries that hash, and only read-only requests leave before it has committed.
 // Every later leader has applied that entry, so none serves a state from which other outputs would have followed.
-// Outputs also leave once three followers have synced the hash, which every later leader compares with its own.
 //
 // # Timing
 //

@@ -16,8 +16,6 @@ import (
 // Only a read-only request leaves without that, because nothing depends on it until its reply is logged.
 // Followers apply entries before the leader does, so a hash on which a majority agrees is logged without waiting for the
 // leader's. It releases the outputs once the leader has had it too.
-//
-// A hash that three followers have on their disks needs no such wait, since every later leader asks one of them for it.
 type OutputGate struct {
 	getDataHash func() uint64
 	// maxBufferedCount covers every follower at every unapplied entry.
@@ -40,9 +38,7 @@ type OutputGate struct {
 	// lastChosenIndex is the Index of the latest confirmation that has been in unlogged.
 	lastChosenIndex uint64
 	// votes holds the followers' hashes of entries after appliedIndex and lastChosenIndex.
-	votes hashVotes
-	// storedVotes holds the hashes of entries after confirmedIndex that followers have synced.
-	storedVotes hashVotes
+	votes []hashVote
 	// logged holds the committed confirmations that have not yet released their outputs.
 	logged fifo.Queue[Confirmation]
 	// deferred is the latest confirmation that has matched while isPaused was set.
@@ -57,24 +53,6 @@ type indexedHash struct {
 type hashVote struct {
 	indexedHash
 	slots slotSet
-}
-
-func (v hashVote) hasMajority() bool { return v.slots.getCount() >= platform.Majority }
-
-type hashVotes []hashVote
-
-// addVote returns the vote for reported, which includes slot.
-func (v *hashVotes) addVote(slot int, reported indexedHash) hashVote {
-	position := slices.IndexFunc(*v, func(vote hashVote) bool { return vote.indexedHash == reported })
-	if position < 0 {
-		position, *v = len(*v), append(*v, hashVote{indexedHash: reported})
-	}
-	(*v)[position].slots |= 1 << slot
-	return (*v)[position]
-}
-
-func (v *hashVotes) deleteVotes(lastIndex uint64) {
-	*v = slices.DeleteFunc(*v, func(vote hashVote) bool { return vote.index <= lastIndex })
 }
 
 type outputWaiter struct {
@@ -148,7 +126,6 @@ func (g *OutputGate) HandleApplied(index, stateHash uint64) {
 		g.addConfirmation(confirmation)
 	}
 	g.releaseLoggedOutputs()
-	g.releaseStoredOutputs()
 }
 
 // ReceiveConfirmation handles the state hash that another replica of the group had after the entry at index.
@@ -188,31 +165,18 @@ func (g *OutputGate) hasOwnHash(other indexedHash) bool {
 // CountFollowerHash follows ReceiveConfirmation if the follower's entry at index is certainly the leader's.
 func (g *OutputGate) CountFollowerHash(slot int, index, stateHash uint64) {
 	obsoleteIndex, reported := max(g.appliedIndex, g.lastChosenIndex), indexedHash{index, stateHash}
-	g.votes.deleteVotes(obsoleteIndex)
+	g.votes = slices.DeleteFunc(g.votes, func(vote hashVote) bool { return vote.index <= obsoleteIndex })
+	if index <= obsoleteIndex || g.isPaused {
+		return
+	}
+	position := slices.IndexFunc(g.votes, func(vote hashVote) bool { return vote.indexedHash == reported })
+	if position < 0 {
+		position, g.votes = len(g.votes), append(g.votes, hashVote{indexedHash: reported})
+	}
+	g.votes[position].slots |= 1 << slot
 	// Two followers with the same defect must not stop the other three replicas.
-	if index > obsoleteIndex && !g.isPaused && g.votes.addVote(slot, reported).hasMajority() {
+	if g.votes[position].slots.getCount() >= platform.Majority {
 		g.chooseConfirmation(reported)
-	}
-}
-
-// CountStoredHash follows CountFollowerHash if the follower has synced the hash to its disk.
-func (g *OutputGate) CountStoredHash(slot int, index, stateHash uint64) {
-	if index > g.confirmedIndex && g.storedVotes.addVote(slot, indexedHash{index, stateHash}).hasMajority() {
-		g.releaseStoredOutputs()
-	}
-}
-
-// releaseStoredOutputs also passes the hash to the log, which lets the followers delete it.
-func (g *OutputGate) releaseStoredOutputs() {
-	var latest indexedHash
-	for _, vote := range g.storedVotes {
-		if vote.index > latest.index && vote.hasMajority() && g.hasOwnHash(vote.indexedHash) {
-			latest = vote.indexedHash
-		}
-	}
-	if latest.index != 0 && !g.isPaused && !g.isClosed {
-		g.addConfirmation(latest)
-		g.releaseOutputs(latest.index)
 	}
 }
 
@@ -232,7 +196,6 @@ func (g *OutputGate) ResumeConfirmations() {
 		g.isPaused = false
 		g.addConfirmation(g.deferred)
 		g.releaseLoggedOutputs()
-		g.releaseStoredOutputs()
 	}
 }
 
@@ -268,7 +231,6 @@ func (g *OutputGate) releaseLoggedOutputs() {
 // releaseOutputs marks the state after the entry at index as confirmed.
 func (g *OutputGate) releaseOutputs(index uint64) {
 	g.confirmedIndex = index
-	g.storedVotes.deleteVotes(index)
 	g.unconfirmed = slices.DeleteFunc(g.unconfirmed, func(own indexedHash) bool { return own.index <= index })
 	g.requests = slices.DeleteFunc(g.requests, g.trySendRequest)
 	for g.waiters.Len() > 0 && g.waiters.Peek().index <= index {

@@ -13,9 +13,8 @@ type gateModel struct {
 	appliedIndex uint64
 	// The arrays are indexed by entry.
 	isReported [modelEntryCount + 1]bool
-	// votes is what followers have sent to CountFollowerHash, storedVotes to CountStoredHash, and loggedHashes what has committed.
+	// votes is what followers have sent to CountFollowerHash, and loggedHashes what has committed.
 	votes                                  [modelEntryCount + 1]modelVote
-	storedVotes                            [modelEntryCount + 1]modelVote
 	loggedHashes                           [modelEntryCount + 1]uint64
 	isAnswered, isPaymentSent, isQuoteSent [modelEntryCount + 1]bool
 	uncommitted                            []Confirmation
@@ -34,8 +33,7 @@ type modelEvent struct {
 	run  func(*gateModel, *OutputGate)
 }
 
-// listModelEvents returns votes of one kind, since both together have too many states.
-func listModelEvents(storesHashes bool) []modelEvent {
+func listModelEvents() []modelEvent {
 	events := []modelEvent{
 		{"apply", func(m *gateModel, gate *OutputGate) {
 			if m.appliedIndex == modelEntryCount {
@@ -73,10 +71,6 @@ func listModelEvents(storesHashes bool) []modelEvent {
 		}}, modelEvent{fmt.Sprint("misreport ", index), func(m *gateModel, gate *OutputGate) {
 			gate.ReceiveConfirmation(index, wrongHash)
 		}})
-		if storesHashes {
-			events = append(events, listStoreEvents(index)...)
-			continue
-		}
 		for _, vote := range []modelVote{{2, wrongHash}, {3, wrongHash}, {3, index}} {
 			events = append(events, modelEvent{fmt.Sprint("vote ", index, vote), func(m *gateModel, gate *OutputGate) {
 				if m.votes[index].followerCount == 0 && index > m.appliedIndex {
@@ -91,24 +85,10 @@ func listModelEvents(storesHashes bool) []modelEvent {
 	return events
 }
 
-func listStoreEvents(index uint64) (events []modelEvent) {
-	for _, vote := range []modelVote{{2, index}, {3, wrongHash}, {3, index}} {
-		events = append(events, modelEvent{fmt.Sprint("store ", index, vote), func(m *gateModel, gate *OutputGate) {
-			if m.storedVotes[index].followerCount == 0 {
-				m.storedVotes[index], m.isReported[index] = vote, m.isReported[index] || vote == modelVote{3, index}
-				for message := range 2 * vote.followerCount {
-					gate.CountStoredHash(message/2, index, vote.hash)
-				}
-			}
-		}})
-	}
-	return events
-}
-
 // checkOutputs requires each output exactly when its rule allows it, so it also finds a needless wait.
 func (m *gateModel) checkOutputs() error {
 	matchedIndex, loggedIndex := m.appliedIndex, m.appliedIndex
-	for m.loggedHashes[loggedIndex] != loggedIndex && m.storedVotes[loggedIndex] != (modelVote{3, loggedIndex}) {
+	for m.loggedHashes[loggedIndex] != loggedIndex {
 		loggedIndex--
 	}
 	for matchedIndex > 0 && !m.isReported[matchedIndex] {
@@ -128,16 +108,7 @@ func (m *gateModel) checkOutputs() error {
 
 func TestOutputGateFollowsItsModelInEveryOrderOfEvents(t *testing.T) {
 	t.Parallel()
-	checkEveryOrder(t, listModelEvents(false))
-}
-
-func TestStoredHashesReleaseOutputsByTheModelInEveryOrderOfEvents(t *testing.T) {
-	t.Parallel()
-	checkEveryOrder(t, listModelEvents(true))
-}
-
-func checkEveryOrder(t *testing.T, events []modelEvent) {
-	isVisited := map[string]bool{}
+	events, isVisited := listModelEvents(), map[string]bool{}
 	for schedules := [][]modelEvent{nil}; len(schedules) > 0; schedules = schedules[1:] {
 		model, gate := &gateModel{}, NewOutputGate(modelEntryCount, func() uint64 { return 0 })
 		gate.RequireLoggedConfirmations()

@@ -46,13 +46,8 @@ func (d *delaySeries) updateMember(member Member, now time.Duration) {
 func (c *Collector) RecordConfirmation(slot int, index uint64) {
 	now := c.config.Loop.Now()
 	c.confirmationTimes[slot] = now
-	if r := c.rounds[index]; r != nil {
-		c.recordFirstConfirmation(r, slot, now)
-	}
-}
-
-func (c *Collector) recordFirstConfirmation(r *attestationRound, slot int, now time.Duration) {
-	if (r.confirmed | r.answered).containsSlot(slot) {
+	r := c.rounds[index]
+	if r == nil || (r.confirmed | r.answered).containsSlot(slot) {
 		return
 	}
 	r.confirmed |= 1 << slot

@@ -307,10 +307,12 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 		return
 	}
 	if frame.Confirmation != nil && from != d.self {
-		for _, stored := range frame.StoredHashes {
-			d.receiveHash(from.Slot, stored, true)
+		d.outputs.ReceiveConfirmation(frame.Confirmation.Index, frame.Confirmation.Hash)
+		// An entry of another term may be about to be replaced in the follower's log.
+		if frame.Confirmation.Term == d.termNumber {
+			d.outputs.CountFollowerHash(from.Slot, frame.Confirmation.Index, frame.Confirmation.Hash)
 		}
-		d.receiveHash(from.Slot, frame.Confirmation, false)
+		d.collector.RecordConfirmation(from.Slot, frame.Confirmation.Index)
 	}
 	for _, received := range frame.FetchAttestations {
 		d.fetches.GetGate().ReceiveAttestation(from.Slot, received)
@@ -327,18 +329,6 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 	for _, received := range frame.Attestations {
 		d.collector.ReceiveAttestation(from.Slot, received)
 	}
-}
-
-func (d *dispatcher) receiveHash(slot int, reported *peerpb.StateHash, isStored bool) {
-	d.outputs.ReceiveConfirmation(reported.Index, reported.Hash)
-	// An entry of another term may be about to be replaced in the follower's log.
-	if reported.Term == d.termNumber {
-		d.outputs.CountFollowerHash(slot, reported.Index, reported.Hash)
-		if isStored {
-			d.outputs.CountStoredHash(slot, reported.Index, reported.Hash)
-		}
-	}
-	d.collector.RecordConfirmation(slot, reported.Index)
 }
 
 // HandleTick runs the timeouts of the components. Any order is correct.

@@ -167,7 +167,7 @@ func (m *Machine) IsPaused() bool { return m.process != nil && m.process.isPause
 // SetDiskDelay adds delay to each job of every queue.
 func (m *Machine) SetDiskDelay(delay time.Duration) { m.diskDelay = delay }
 
-// SetLogDelay adds delay to each job of platform.QueueLog and platform.QueueConfirmedState.
+// SetLogDelay adds delay to each job of platform.QueueLog.
 func (m *Machine) SetLogDelay(delay time.Duration) { m.logDelay = delay }
 
 // SetDiskStalled stops or continues the jobs of all queues. File operations on the loop do not stall.

@@ -89,7 +89,7 @@ func (p *process) scheduleJob(q *jobQueue) {
 	}
 	q.isJobScheduled = true
 	delay := p.machine.diskDelay + p.world.drawSkewedDelay(p.world.timing.MaxJobDelay)
-	if q == &p.queues[platform.QueueLog] || q == &p.queues[platform.QueueConfirmedState] {
+	if q == &p.queues[platform.QueueLog] {
 		delay += p.machine.logDelay
 	}
 	p.scheduleCallback(delay, func() { p.runJob(q) })

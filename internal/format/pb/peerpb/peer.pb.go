@@ -44,8 +44,6 @@ type Frame struct {
 	Attestations []*Attestation `protobuf:"bytes,5,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// To the leader: the sender's attested state hash after the last entry that it has applied.
 	Confirmation *StateHash `protobuf:"bytes,15,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
-	// To the leader: state hashes that the sender has just synced to its disk.
-	StoredHashes []*StateHash `protobuf:"bytes,150,rep,name=stored_hashes,json=storedHashes,proto3" json:"stored_hashes,omitempty"`
 	// From the leader: fetches to attest, in order of operation within a transaction.
 	FetchReplayRequests []*FetchReference   `protobuf:"bytes,16,rep,name=fetch_replay_requests,json=fetchReplayRequests,proto3" json:"fetch_replay_requests,omitempty"`
 	FetchAttestations   []*FetchAttestation `protobuf:"bytes,17,rep,name=fetch_attestations,json=fetchAttestations,proto3" json:"fetch_attestations,omitempty"`
@@ -170,13 +168,6 @@ func (x *Frame) GetAttestations() []*Attestation {
 func (x *Frame) GetConfirmation() *StateHash {
 	if x != nil {
 		return x.Confirmation
-	}
-	return nil
-}
-
-func (x *Frame) GetStoredHashes() []*StateHash {
-	if x != nil {
-		return x.StoredHashes
 	}
 	return nil
 }
@@ -567,16 +558,8 @@ type Status struct {
 	ArchiveSuccessor string `protobuf:"bytes,143,opt,name=archive_successor,json=archiveSuccessor,proto3" json:"archive_successor,omitempty"`
 	// The node is in the zone that should have the leader.
 	IsPreferredLeader bool `protobuf:"varint,100,opt,name=is_preferred_leader,json=isPreferredLeader,proto3" json:"is_preferred_leader,omitempty"`
-	// The sender leads, and its followers should sync each state hash before they report it.
-	RequestsStoredHashes bool `protobuf:"varint,150,opt,name=requests_stored_hashes,json=requestsStoredHashes,proto3" json:"requests_stored_hashes,omitempty"`
-	// The hashes that the sender has stored or is storing, and that no logged confirmation covers as far as it knows.
-	StoredHashes []*StateHash `protobuf:"bytes,151,rep,name=stored_hashes,json=storedHashes,proto3" json:"stored_hashes,omitempty"`
-	// The sender has started with an empty disk, so it may have reported further ones.
-	MayLackStoredHashes bool `protobuf:"varint,152,opt,name=may_lack_stored_hashes,json=mayLackStoredHashes,proto3" json:"may_lack_stored_hashes,omitempty"`
-	// The sender's Raft term. It reports no further stored hash to the leader of an earlier one.
-	Term          uint64 `protobuf:"varint,153,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -805,39 +788,11 @@ func (x *Status) GetIsPreferredLeader() bool {
 	return false
 }
 
-func (x *Status) GetRequestsStoredHashes() bool {
-	if x != nil {
-		return x.RequestsStoredHashes
-	}
-	return false
-}
-
-func (x *Status) GetStoredHashes() []*StateHash {
-	if x != nil {
-		return x.StoredHashes
-	}
-	return nil
-}
-
-func (x *Status) GetMayLackStoredHashes() bool {
-	if x != nil {
-		return x.MayLackStoredHashes
-	}
-	return false
-}
-
-func (x *Status) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
 type StateHash struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Hash  uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	// Except in Status.state_hashes, the term of the entry at index, which need not be committed.
+	// In Frame.confirmation, the term of the entry at index, which need not be committed.
 	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1728,7 +1683,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xc6\x0e\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\x84\x0e\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1738,8 +1693,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x10shard_map_digest\x18\x14 \x01(\x06H\x02R\x0eshardMapDigest\x88\x01\x01\x12/\n" +
 	"\x06status\x18\x04 \x01(\v2\x17.reprise.peer.v1.StatusR\x06status\x12@\n" +
 	"\fattestations\x18\x05 \x03(\v2\x1c.reprise.peer.v1.AttestationR\fattestations\x12>\n" +
-	"\fconfirmation\x18\x0f \x01(\v2\x1a.reprise.peer.v1.StateHashR\fconfirmation\x12@\n" +
-	"\rstored_hashes\x18\x96\x01 \x03(\v2\x1a.reprise.peer.v1.StateHashR\fstoredHashes\x12S\n" +
+	"\fconfirmation\x18\x0f \x01(\v2\x1a.reprise.peer.v1.StateHashR\fconfirmation\x12S\n" +
 	"\x15fetch_replay_requests\x18\x10 \x03(\v2\x1f.reprise.peer.v1.FetchReferenceR\x13fetchReplayRequests\x12P\n" +
 	"\x12fetch_attestations\x18\x11 \x03(\v2!.reprise.peer.v1.FetchAttestationR\x11fetchAttestations\x12;\n" +
 	"\vtask_checks\x18\x1e \x03(\v2\x1a.reprise.peer.v1.TaskCheckR\n" +
@@ -1790,7 +1744,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"ping_round\x18\x0e \x01(\x04R\tpingRound\x12!\n" +
 	"\fechoed_round\x18\x0f \x01(\x04R\vechoedRound\x124\n" +
-	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xc0\v\n" +
+	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xfc\t\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1822,11 +1776,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"archiveUrl\x12-\n" +
 	"\x12has_archive_record\x18\x8e\x01 \x01(\bR\x10hasArchiveRecord\x12,\n" +
 	"\x11archive_successor\x18\x8f\x01 \x01(\tR\x10archiveSuccessor\x12.\n" +
-	"\x13is_preferred_leader\x18d \x01(\bR\x11isPreferredLeader\x125\n" +
-	"\x16requests_stored_hashes\x18\x96\x01 \x01(\bR\x14requestsStoredHashes\x12@\n" +
-	"\rstored_hashes\x18\x97\x01 \x03(\v2\x1a.reprise.peer.v1.StateHashR\fstoredHashes\x124\n" +
-	"\x16may_lack_stored_hashes\x18\x98\x01 \x01(\bR\x13mayLackStoredHashes\x12\x13\n" +
-	"\x04term\x18\x99\x01 \x01(\x04R\x04termB\x10\n" +
+	"\x13is_preferred_leader\x18d \x01(\bR\x11isPreferredLeaderB\x10\n" +
 	"\x0e_applied_indexJ\x04\b4\x105J\x04\b5\x106\"I\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1947,32 +1897,30 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
 	4,  // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
 	3,  // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
-	3,  // 3: reprise.peer.v1.Frame.stored_hashes:type_name -> reprise.peer.v1.StateHash
-	5,  // 4: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
-	6,  // 5: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
-	7,  // 6: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
-	8,  // 7: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
-	12, // 8: reprise.peer.v1.Frame.attempt_queries:type_name -> reprise.peer.v1.AttemptReference
-	14, // 9: reprise.peer.v1.Frame.attempt_reports:type_name -> reprise.peer.v1.AttemptReport
-	13, // 10: reprise.peer.v1.Frame.attempt_counts:type_name -> reprise.peer.v1.AttemptCounts
-	16, // 11: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	17, // 12: reprise.peer.v1.Frame.archive_points:type_name -> reprise.archive.v1.Point
-	10, // 13: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	11, // 14: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	18, // 15: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
-	19, // 16: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
-	1,  // 17: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	3,  // 18: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	20, // 19: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	3,  // 20: reprise.peer.v1.Status.stored_hashes:type_name -> reprise.peer.v1.StateHash
-	9,  // 21: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	15, // 22: reprise.peer.v1.AttemptCounts.endpoints:type_name -> reprise.peer.v1.AttemptCounts.Endpoint
-	12, // 23: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 3: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
+	6,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
+	7,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
+	8,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
+	12, // 7: reprise.peer.v1.Frame.attempt_queries:type_name -> reprise.peer.v1.AttemptReference
+	14, // 8: reprise.peer.v1.Frame.attempt_reports:type_name -> reprise.peer.v1.AttemptReport
+	13, // 9: reprise.peer.v1.Frame.attempt_counts:type_name -> reprise.peer.v1.AttemptCounts
+	16, // 10: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
+	17, // 11: reprise.peer.v1.Frame.archive_points:type_name -> reprise.archive.v1.Point
+	10, // 12: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	11, // 13: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	18, // 14: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
+	19, // 15: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
+	1,  // 16: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
+	3,  // 17: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	20, // 18: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	9,  // 19: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	15, // 20: reprise.peer.v1.AttemptCounts.endpoints:type_name -> reprise.peer.v1.AttemptCounts.Endpoint
+	12, // 21: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }

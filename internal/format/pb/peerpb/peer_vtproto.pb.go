@@ -53,20 +53,6 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.StoredHashes) > 0 {
-		for iNdEx := len(m.StoredHashes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.StoredHashes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x9
-			i--
-			dAtA[i] = 0xb2
-		}
-	}
 	if len(m.ArchiveUrl) > 0 {
 		i -= len(m.ArchiveUrl)
 		copy(dAtA[i:], m.ArchiveUrl)
@@ -589,51 +575,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Term != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
-		i--
-		dAtA[i] = 0x9
-		i--
-		dAtA[i] = 0xc8
-	}
-	if m.MayLackStoredHashes {
-		i--
-		if m.MayLackStoredHashes {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x9
-		i--
-		dAtA[i] = 0xc0
-	}
-	if len(m.StoredHashes) > 0 {
-		for iNdEx := len(m.StoredHashes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.StoredHashes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x9
-			i--
-			dAtA[i] = 0xba
-		}
-	}
-	if m.RequestsStoredHashes {
-		i--
-		if m.RequestsStoredHashes {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x9
-		i--
-		dAtA[i] = 0xb0
 	}
 	if len(m.ArchiveSuccessor) > 0 {
 		i -= len(m.ArchiveSuccessor)
@@ -1848,12 +1789,6 @@ func (m *Frame) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.StoredHashes) > 0 {
-		for _, e := range m.StoredHashes {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2030,21 +1965,6 @@ func (m *Status) SizeVT() (n int) {
 	l = len(m.ArchiveSuccessor)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.RequestsStoredHashes {
-		n += 3
-	}
-	if len(m.StoredHashes) > 0 {
-		for _, e := range m.StoredHashes {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.MayLackStoredHashes {
-		n += 3
-	}
-	if m.Term != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3271,40 +3191,6 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ArchiveUrl = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 150:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoredHashes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StoredHashes = append(m.StoredHashes, &StateHash{})
-			if err := m.StoredHashes[len(m.StoredHashes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4477,99 +4363,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ArchiveSuccessor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 150:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestsStoredHashes", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RequestsStoredHashes = bool(v != 0)
-		case 151:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoredHashes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StoredHashes = append(m.StoredHashes, &StateHash{})
-			if err := m.StoredHashes[len(m.StoredHashes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 152:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayLackStoredHashes", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayLackStoredHashes = bool(v != 0)
-		case 153:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
-			}
-			m.Term = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7422,40 +7215,6 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ArchiveUrl = stringValue
 			iNdEx = postIndex
-		case 150:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoredHashes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StoredHashes = append(m.StoredHashes, &StateHash{})
-			if err := m.StoredHashes[len(m.StoredHashes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8633,99 +8392,6 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ArchiveSuccessor = stringValue
 			iNdEx = postIndex
-		case 150:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestsStoredHashes", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RequestsStoredHashes = bool(v != 0)
-		case 151:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoredHashes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.StoredHashes = append(m.StoredHashes, &StateHash{})
-			if err := m.StoredHashes[len(m.StoredHashes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 152:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayLackStoredHashes", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayLackStoredHashes = bool(v != 0)
-		case 153:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
-			}
-			m.Term = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
