@@ -597,3 +597,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A burst of a slow program escaped its share of workers](first-tasks-of-a-slow-program.md)
 - [One refusal stopped a client's messages for a second](first-refusal-stops-messages.md)
 - [A test relied on a resize moving occupied shards](resize-test-relied-on-unflushed-rows.md)
+- [A new leader deferred a deadline after its fetch had ended](deadline-deferred-after-its-fetch.md)

@@ -71,18 +71,37 @@ const maxDeferredDeadlines = 256
 type inheritedDeadline struct {
 	time        int64
 	transaction uint64
+	// fetches are the transaction's inherited fetches that have not ended.
+	fetches []stateview.FetchKey
 }
 
 // deferDeadline keeps the earliest deadlines of the transactions with inherited fetches.
 func (f *Scheduler) deferDeadline(fetch *stateview.Fetch) {
-	deadline := inheritedDeadline{fetch.Deadline, fetch.Transaction.Number}
+	deadline := inheritedDeadline{time: fetch.Deadline, transaction: fetch.Transaction.Number}
 	index, exists := slices.BinarySearchFunc(f.deferredDeadlines, deadline, func(a, b inheritedDeadline) int {
 		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.transaction, b.transaction))
 	})
-	if !exists && !f.Lease.IsExclusive() {
+	switch {
+	case f.Lease.IsExclusive():
+	case exists:
+		f.deferredDeadlines[index].fetches = append(f.deferredDeadlines[index].fetches, fetch.GetKey())
+	default:
+		deadline.fetches = []stateview.FetchKey{fetch.GetKey()}
 		f.deferredDeadlines = slices.Insert(f.deferredDeadlines, index, deadline)
 		f.deferredDeadlines = f.deferredDeadlines[:min(len(f.deferredDeadlines), maxDeferredDeadlines)]
 	}
+}
+
+// endDeferral lets a deadline fire once it can revoke no inherited fetch, because the one with key was the last.
+func (f *Scheduler) endDeferral(key stateview.FetchKey) {
+	if f.Lease.IsExclusive() {
+		return
+	}
+	for index := range f.deferredDeadlines {
+		deadline := &f.deferredDeadlines[index]
+		deadline.fetches = slices.DeleteFunc(deadline.fetches, func(other stateview.FetchKey) bool { return other == key })
+	}
+	f.deferredDeadlines = slices.DeleteFunc(f.deferredDeadlines, func(deadline inheritedDeadline) bool { return len(deadline.fetches) == 0 })
 }
 
 // ListDeferredDeadlines returns Entry.DeferredDeadlines.

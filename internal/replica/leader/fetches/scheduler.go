@@ -319,6 +319,7 @@ func (f *Scheduler) EndOperations(applied *stateview.AppliedEntry) {
 	for _, key := range applied.EndedFetches {
 		f.held.removeRequest(key)
 		if job := f.removeJob(key); job == nil || job.isInherited {
+			f.endDeferral(key)
 			f.AwaitEarlierLeases()
 		}
 	}
