@@ -63,3 +63,61 @@ Those are medians of the machines that kept their role, and do not add up. The 2
 | One arrival wakes 80,000 at 30,000/s | 1.07 s; p99 of the others 562 ms |
 | 120,000/s for 10 s | 93,000/s settle, at a p99 of 7.4 s. One feed lost 4.6 cores and took 90 ms, at which a group's 85 slots of `max_concurrency` allow 950 requests/s. |
 | 200,000/s for 10 s | The one player sends only 115,000/s. The home leaders take 105 ms, with a p99 of 521 ms. A time limit ended its check. |
+
+## After the changes, at e8f063a6
+
+**This build still had the [stored hashes](stored-hashes.md), which gained 7 ms on 12 groups and were then removed.** A run of the final code failed through an error in my start script, and there was no time for another.
+
+Three runs alternated with the fourth release on a new set of machines. The player and the feeds were the quietest of five each. The first run had three feeds, and the others one, because the fourth release's player supports only one.
+
+| Build | p50, ms | p99, ms | Read, p50 | Attested by all five |
+|---|---|---|---|---|
+| e8f063a6 | 56, 68, 57 | 125, 208, 124 | 68, 75, 75 | 98.0-98.6% |
+| 6d1d6744 | 72, 85, 75 | 262, 411, 325 | 193, 291, 222 | 87-92% |
+
+A typical contract takes 2.6 times the limit of 22 ms. The required 60 ms held in two runs. **The p99 misses 100 ms, and is 0.48, 0.51 and 0.38 of the fourth release's, where 0.4 is required. A read is slower than a contract.**
+The tables show the third run. In the second, the fetch took 14 ms, with a p99 of 116 ms.
+
+| Phase, ms | Typical, before | Typical | p99 | Mean in the slowest 1% | Typical, by leader |
+|---|---|---|---|---|---|
+| Admission | 0.9 | 0.7 | 9 | 5 | |
+| The proof's entry | 5.4 | 4.7 | 16 | 14 | 4.8 / 6.5 / 11 |
+| Attestation of the fetch | 2.3 | 1.6 | 9 | 6 | 1.7 / 2.1 / 2.8 |
+| Fetch | 10.2 | 9.1 | 22 | 18 | 9.1 / 10.0 / 14 |
+| The reply's entry | 6.2 | 5.3 | 19 | 18 | 5.3 / 7.2 / 13 |
+| Its confirmation | 3.9 | 1.9 | 8 | 4 | 2.1 / 2.6 / 4.1 |
+| **Prepare and decision** | 24.6 | **20.3** | 54 | 55 | 20 / 23 / 30 |
+| Confirmation of the outcome | 4.0 | 2.1 | 8 | 4 | 2.1 / 2.8 / 4.6 |
+| On the home leader | 63 | 48 | 107 | 123 | 48 / 56 / 80 |
+| Outside it | 19 | 9 | | | |
+
+| Cores | Leaders | Followers | The feed | Player |
+|---|---|---|---|---|
+| Computing; system calls; sending | 0.66; 0.34; 1.09 | 0.26; 0.17; 0.37 | 0.91; 0.40; 1.56 | 2.31; 0.52; 1.65 |
+| Waiting for the disk; idle | 0.10; 1.54 | 0.21; 2.68 | | 0; 3.25 |
+| Withheld by the host | 0.15 / 0.25 / 0.35 | 0.27 / 1.19 / 2.21 | At most 0.38 | 0.08 |
+
+These hosts withheld less than the first ones, so the columns "before" do not isolate the changes. Leadership moved 81-117 times in each run of about 100 s, so the handovers are no rarer than before.
+
+| Other loads, one trial each | Result |
+|---|---|
+| A wake-up of 80,000, three feeds | 1.2 s; the others' p99 258 ms, against 125 without it |
+| The same, one feed, two trials | 2.9 and 3.8 s; 692 and 1,091 ms. The fourth release took 2.1 s, with 1,758 ms. The feed lost up to 3 cores in both builds' trials. |
+| 60,000/s to two carriers, 600,000 suspended | p50 70 ms, p99 184 ms |
+| 30,000/s with 4 kB documents, 300,000 suspended | p50 72 ms, p99 165 ms |
+| 150,000/s | p50 114-130 ms, p99 0.94-0.99 s; one feed lost 3.9 cores |
+| 200,000/s; 12 leaders are killed, and stay down | p50 160-194 ms, p99 1.5 s; no commit in some group for 0.9 s |
+| 300,000/s | 264,000/s settle, at a p99 of 8-13 s |
+
+The last three had five players with accounts of their own, and `max_concurrency` 32,768. Their prefixes put the two largest carriers and the largest shipper of each player into the same groups, so those groups had their standard load.
+Every check passed. One start failed before its load: the deployment was refused with "the executable was released". By reading, `DeleteUnused` can release a file that `AddExecutable` is still describing. That is not fixed.
+
+## What stands in the way
+
+- **Four entries in series**, at about 5 ms each against 2.7. The prepare has two of them, in the slower of two groups. [Removing one trades a promise](entries-of-a-distant-group.md).
+- **Packets.** A leader still sends 41,000 segments/s, and its threads wait for a core for 1.0 s per second. On 12 groups, intervals of 0.5, 2 and 4 ms gave the same median.
+- **The tail** is now mostly the prepare: 55 of 123 ms in the slowest 1%, of which about half is the wait for the last attestation.
+- **At 300,000/s**, a fetch took a mean of 65-167 ms, and the slowest contracts waited 6 s for a slot. The four feeds were not out of CPU, but retransmitted 500-4,200 segments/s.
+  Whether the feeds or their tunnels are the limit is not established, so the cluster's own limit is still unknown.
+
+The clusters used 746 core-hours, of which about 100 were lost to two errors in my scripts.
