@@ -21,7 +21,7 @@ The count is that of a simulated leader at 5,000 starts/s with one seed; other s
 
 The second row gained nothing measurable, and attestations came 0.9 ms later, which the prepare hides. Its runs also had the held attestations below.
 The third cut the entries from 620 to 320-370 per second, and a leader's segments from 32,000-34,000 to 27,000-30,000. A fixed interval of 4 ms had 52/130, 58/117 and 50/101 ms in that series.
-Both it and the stored hashes apply only from a round trip of 1.5 ms.
+It applies only from a round trip of 1.5 ms. Every figure here includes the stored hashes, which were [removed afterwards](stored-hashes.md#removal).
 
 On one machine at 30,000/s with 600,000 suspended, the first two changes used 550-574 µs per contract, against 542-560 µs before. Steal time of 3-114 s decided the latency of those three alternating runs.
 
