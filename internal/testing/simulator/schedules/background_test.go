@@ -1,6 +1,7 @@
 package schedules
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
@@ -17,13 +19,23 @@ import (
 
 const ordinaryInterval, maxOrdinaryLatency = 3 * time.Millisecond, 180 * time.Millisecond
 
-// runOrdinaryLoad starts one transaction in group 0 per interval, until isDone. It returns an error if a start fails,
-// or has taken over maxLatency to commit.
+// refusalError is the result of a load whose only violation is that some starts were refused as overloaded.
+type refusalError struct {
+	refusalCount, startCount int
+	lastRefusal              *reprisev1.Error
+}
+
+func (e *refusalError) Error() string {
+	return fmt.Sprintf("%d of %d starts were refused, the last with {%v}", e.refusalCount, e.startCount, e.lastRefusal)
+}
+
+// runOrdinaryLoad starts one transaction in group 0 per interval, until isDone. It returns an error if one has taken over
+// maxLatency to commit, and otherwise a *refusalError if a start was refused. Any other failure of a start ends the test.
 func (s *scenario) runOrdinaryLoad(interval, maxLatency time.Duration, isDone func() bool, instructions ...script.Instruction) error {
 	s.t.Helper()
 	var latencies []time.Duration
-	var lastFailure *reprisev1.Error
-	startCount, failureCount := 0, 0
+	var failures []*reprisev1.Error
+	startCount := 0
 	for endTime := s.World.Now() + time.Minute; !isDone(); startCount++ {
 		s.require(s.World.Now() < endTime, "the load has lasted one minute")
 		id, startTime := s.newName("ordinary", 0), s.World.Now()
@@ -39,20 +51,23 @@ func (s *scenario) runOrdinaryLoad(interval, maxLatency time.Duration, isDone fu
 		request := &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{newStart(id, 0, instructions...)}}
 		s.SubmitAt(s.FindLeader(0), request, func(response *reprisev1.SubmitResponse, err *reprisev1.Error) {
 			if failure := checker.ListResults(response, err, 1)[0].Error; failure != nil {
-				failureCount, lastFailure = failureCount+1, failure
+				failures = append(failures, failure)
 			} else {
 				awaitCommit()
 			}
 		})
 		s.World.RunFor(interval)
 	}
-	s.runUntil("a start has failed or all have ended", func() bool { return failureCount > 0 || len(latencies) == startCount })
-	if failureCount > 0 {
-		return fmt.Errorf("%d of %d starts have failed, the last with {%v}", failureCount, startCount, lastFailure)
+	s.runUntil("all starts have ended", func() bool { return len(failures)+len(latencies) == startCount })
+	for _, failure := range failures {
+		s.require(failure.Code == rpc.Overloaded, "a start has failed with {%v}", failure)
 	}
 	s.t.Logf("the longest latency is %v", slices.Max(latencies))
 	if latency := slices.Max(latencies); latency > maxLatency {
 		return fmt.Errorf("an ordinary transaction has taken %v, expected at most %v", latency, maxLatency)
+	}
+	if len(failures) > 0 {
+		return &refusalError{len(failures), startCount, failures[len(failures)-1]}
 	}
 	return nil
 }
@@ -114,8 +129,11 @@ var returningGroupOptions = simulator.Options{GroupCount: 2, Settings: topology.
 func TestKnownIssueBacklogOfAReturningGroupCausesRefusals(t *testing.T) {
 	runSchedule(t, "", returningGroupOptions, func(s *scenario) {
 		startTime := s.World.Now()
-		testkit.ExpectFailure(s.t, s.runReturningGroup(ordinaryInterval/6))
+		err := s.runReturningGroup(ordinaryInterval / 6)
+		refusals, isRefusal := errors.AsType[*refusalError](err)
+		s.require(err == nil || isRefusal && refusals.refusalCount*100 < refusals.startCount, "%v; expected only refusals, of under 1%% of the starts", err)
 		s.requireDurationSince(startTime, 10*time.Second)
+		testkit.ExpectFailure(s.t, err)
 	})
 }
 

@@ -65,7 +65,7 @@ func TestKnownIssueOneSlowLogRaisesTheMedianLatency(t *testing.T) {
 		if delayed[median] >= healthy[median]+logDelay/3 {
 			err = fmt.Errorf("one slow log raises the median latency from %v to %v", healthy[median], delayed[median])
 		}
-		s.require(delayed[median] < healthy[median]+logDelay, "%v", err)
+		s.require(delayed[median] <= healthy[median]+logDelay/3, "%v", err)
 		testkit.ExpectFailure(s.t, err)
 	})
 }
