@@ -598,3 +598,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [One refusal stopped a client's messages for a second](first-refusal-stops-messages.md)
 - [A test relied on a resize moving occupied shards](resize-test-relied-on-unflushed-rows.md)
 - [A new leader deferred a deadline after its fetch had ended](deadline-deferred-after-its-fetch.md)
+- [A download made a valid deployment fail](download-stopped-a-deployment.md)

@@ -110,7 +110,7 @@ These hosts withheld less than the first ones, so the columns "before" do not is
 | 300,000/s | 264,000/s settle, at a p99 of 8-13 s |
 
 The last three had five players with accounts of their own, and `max_concurrency` 32,768. Their prefixes put the two largest carriers and the largest shipper of each player into the same groups, so those groups had their standard load.
-Every check passed. One start failed before its load: the deployment was refused with "the executable was released". By reading, `DeleteUnused` can release a file that `AddExecutable` is still describing. That is not fixed.
+Every check passed. One start failed before its load: the deployment was refused with "the executable was released". [A download causes that](download-stopped-a-deployment.md).
 
 ## What stands in the way
 

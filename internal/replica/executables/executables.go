@@ -50,6 +50,8 @@ type file struct {
 	// isChecked is set once the disk has been searched for the file, and isStored once it is known to be
 	// durable with the right content.
 	isChecked, isStored, isBusy bool
+	// additionCount counts the calls of AddExecutable that wait for a worker, which a download would stop.
+	additionCount int
 }
 
 // New returns a store that has not yet looked at the disk.
@@ -84,22 +86,21 @@ func (s *Store) AddExecutable(content []byte, done func(Digest, *programpb.Manif
 	s.config.Loop.Submit(platform.QueueTransfer, func() func() {
 		digest := sha256.Sum256(content)
 		path := filepath.Join(s.config.Directory, GetRelativePath(digest))
-		existed := s.verifyFile(path, digest) == nil
-		var err error
-		if !existed {
-			err = s.writeFile(path, content)
-		}
+		existed, err := s.ensureFile(path, digest, content)
 		return func() {
 			if err != nil {
 				done(digest, nil, err)
 				return
 			}
+			f := s.getFile(digest)
+			f.additionCount++
 			s.config.Executor.Describe(path, func(manifest *programpb.Manifest, err error) {
+				f.additionCount--
 				if err == nil {
-					s.getFile(digest).isStored = true
+					f.isStored = true
 				} else {
 					err = fmt.Errorf("%w: %w", ErrNotAProgram, err)
-					if !existed && !s.getFile(digest).isStored {
+					if !existed && !f.isStored && f.additionCount == 0 {
 						s.config.Loop.Submit(platform.QueueTransfer, func() func() {
 							s.removeFile(path)
 							return nil
@@ -117,7 +118,7 @@ func (s *Store) AddExecutable(content []byte, done func(Digest, *programpb.Manif
 func (s *Store) AcquireExecutable(digest Digest, source platform.NodeID) {
 	f := s.getFile(digest)
 	switch {
-	case f.isStored || f.isBusy:
+	case f.isStored || f.isBusy || f.additionCount > 0:
 	case !f.isChecked:
 		f.isBusy, f.isChecked = true, true
 		s.installFile(f, func() error { return s.verifyFile(f.path, digest) })
@@ -135,7 +136,8 @@ func (s *Store) AcquireExecutable(digest Digest, source platform.NodeID) {
 				if err != nil {
 					return err
 				}
-				return s.writeFile(f.path, content)
+				_, err = s.ensureFile(f.path, digest, content)
+				return err
 			})
 		})
 	}
@@ -204,6 +206,14 @@ func (s *Store) verifyFile(path string, digest Digest) error {
 		return err
 	}
 	return errors.Join(s.config.FileSystem.MakeExecutable(path), s.config.FileSystem.SyncDirectory(filepath.Dir(path)))
+}
+
+// ensureFile leaves an intact file alone, because no worker can start while it is replaced.
+func (s *Store) ensureFile(path string, digest Digest, content []byte) (existed bool, err error) {
+	if s.verifyFile(path, digest) == nil {
+		return true, nil
+	}
+	return false, s.writeFile(path, content)
 }
 
 func (s *Store) writeFile(path string, content []byte) error {
