@@ -19,7 +19,7 @@ const (
 	clockAgreementTimeout = 2 * time.Second
 	// executorBackoff is how long a replica whose workers keep failing avoids leadership.
 	executorBackoff = 10 * time.Second
-	// Below minDistantRoundTrip, a further round trip costs less than a further sync, or than a longer wait for an entry.
+	// From minDistantRoundTrip on, overlapping entries delay each other, so a leader proposes fewer of them.
 	minDistantRoundTrip = 1500 * time.Microsecond
 )
 

@@ -92,7 +92,7 @@ func (f *Scheduler) deferDeadline(fetch *stateview.Fetch) {
 	}
 }
 
-// endDeferral lets a deadline fire once it can revoke no inherited fetch, because the one with key was the last.
+// endDeferral lets a deadline fire once it can revoke no inherited fetch, because the fetch identified by key was the last.
 func (f *Scheduler) endDeferral(key stateview.FetchKey) {
 	if f.Lease.IsExclusive() {
 		return
