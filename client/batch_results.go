@@ -45,6 +45,9 @@ func (b *batcher) recordResults(current *batch, results []request.WriteResult) [
 			finished = append(finished, write)
 		case result.Error.Code.IsRetryable():
 			write.failures.RecordFailure(result.Error)
+			if result.Error.IsCancellationPending {
+				b.client.batchers.order.removeWrite(write)
+			}
 			b.requeueLocked(write, current, result.Error, now)
 			finished = b.expireLocked(finished, write)
 		default:

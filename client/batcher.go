@@ -55,7 +55,7 @@ func (g groupBatchers) selectBatcher(write *pendingWrite) *batcher {
 // batcher collects the writes of one class for one group into Submit calls, and retries those that fail. One
 // goroutine schedules the batches, and each batch in flight has its own.
 //
-// Invariant: each unfinished write is in exactly one of a queue, a batch in flight and a delayed batch.
+// Invariant: each unfinished write is in exactly one of blockedWrites, a queue and a batch in flight.
 type batcher struct {
 	client   *Client
 	group    int
@@ -63,6 +63,8 @@ type batcher struct {
 	wakeup   chan struct{}
 	// idleSenders is read by the goroutines of answered batches. A new one would have to grow its stack.
 	idleSenders chan *batch
+	// unblockedWrites is guarded by the mutex of the cancellationOrder.
+	unblockedWrites []*pendingWrite
 
 	mutex sync.Mutex
 	// queues lacks the scopes that were idle at the latest sweep.
@@ -70,6 +72,8 @@ type batcher struct {
 	classWindow  refusalWindow
 	linkWindow   sendWindow
 	lastSequence uint64
+	// blockedWrites wait for the cancellationOrder. Those in another state stay until the next sweep.
+	blockedWrites []*pendingWrite
 	// pendingCount and pendingBytes cover the unfinished writes, queued or in flight.
 	pendingCount, pendingBytes int
 	// sharedContext is nil unless the contexts of all unfinished writes end with it.
@@ -158,6 +162,13 @@ func (b *batcher) enqueueWrite(write *pendingWrite) error {
 	}
 	b.lastSequence++
 	write.sequence, b.pendingCount, b.pendingBytes = b.lastSequence, b.pendingCount+1, b.pendingBytes+write.size
+	if b.client.batchers.order.addWrite(write) {
+		write.state, b.blockedWrites = writeBlocked, append(b.blockedWrites, write)
+		if len(b.blockedWrites) == 1 {
+			b.wakeScheduler()
+		}
+		return nil
+	}
 	queue := b.selectQueueLocked(write)
 	wasReady := b.isBatchReadyLocked(queue)
 	heap.Push(&queue.writes, write)
@@ -167,6 +178,15 @@ func (b *batcher) enqueueWrite(write *pendingWrite) error {
 	return nil
 }
 
+func (b *batcher) queueUnblockedWritesLocked() {
+	for _, write := range b.client.batchers.order.takeUnblockedWrites(b) {
+		if write.state == writeBlocked {
+			write.state = writeQueued
+			heap.Push(&b.selectQueueLocked(write).writes, write)
+		}
+	}
+}
+
 func (b *batcher) newQueueFullError(cause error) error {
 	return newError(reprisev1.NewError(rpc.Overloaded, "the client's queue for group %d has reached its limit of %d writes or %d bytes",
 		b.group, b.settings.maxPendingWrites, b.settings.maxPendingBytes), cause)
@@ -174,6 +194,7 @@ func (b *batcher) newQueueFullError(cause error) error {
 
 func (b *batcher) finishWriteLocked(write *pendingWrite, result WriteResult, err error) {
 	write.state, write.result, write.err = writeFinished, result, err
+	b.client.batchers.order.removeWrite(write)
 	b.pendingCount, b.pendingBytes = b.pendingCount-1, b.pendingBytes-write.size
 	if b.capacityFreed != nil {
 		close(b.capacityFreed)
@@ -198,6 +219,8 @@ func (b *batcher) expireLocked(finished []*pendingWrite, write *pendingWrite) []
 	}
 	if write.state == writeInFlight {
 		write.failures.RecordFailure(errInFlight)
+	} else if write.state == writeBlocked {
+		write.failures.RecordFailure(errBlocked)
 	} else if write.failures == (routing.WriteFailures{}) {
 		// A write that a window has held back reports the refusal that caused it.
 		if refusal := cmp.Or(b.selectQueueLocked(write).window.refusal, b.classWindow.refusal); refusal != nil {
@@ -213,6 +236,7 @@ func (b *batcher) sweepLocked(now time.Time) (finished []*pendingWrite) {
 	if b.pendingCount == 0 || b.sharedContext == nil || b.sharedContext.Err() != nil || b.client.lifetime.Err() != nil {
 		finished = b.expireAllLocked()
 	}
+	b.blockedWrites = slices.DeleteFunc(b.blockedWrites, func(write *pendingWrite) bool { return write.state != writeBlocked })
 	b.queues = slices.DeleteFunc(b.queues, func(queue *scopeQueue) bool {
 		return len(queue.writes)+len(queue.batchesInFlight) == 0 && !queue.window.resumeTime.After(now)
 	})
@@ -220,6 +244,9 @@ func (b *batcher) sweepLocked(now time.Time) (finished []*pendingWrite) {
 }
 
 func (b *batcher) expireAllLocked() (finished []*pendingWrite) {
+	for _, write := range b.blockedWrites {
+		finished = b.expireLocked(finished, write)
+	}
 	for _, queue := range b.queues {
 		previousCount := len(queue.writes)
 		queue.writes = slices.DeleteFunc(queue.writes, func(write *pendingWrite) bool {
@@ -251,6 +278,7 @@ func (b *batcher) runScheduler() {
 			isClosed = true
 		}
 		b.mutex.Lock()
+		b.queueUnblockedWritesLocked()
 		now := time.Now()
 		var expired []*pendingWrite
 		if isClosed || !now.Before(sweepTime) {
@@ -264,7 +292,7 @@ func (b *batcher) runScheduler() {
 		switch {
 		case queue != nil && sendTime.Before(sweepTime):
 			timer.Reset(sendTime.Sub(now))
-		case len(b.queues) > 0:
+		case len(b.queues)+len(b.blockedWrites) > 0:
 			timer.Reset(time.Until(sweepTime))
 		default:
 			timer.Stop()

@@ -14,6 +14,7 @@ import (
 // batcherTable starts the batchers of a group at its first write.
 type batcherTable struct {
 	settings config
+	order    cancellationOrder
 	// byGroup is replaced under mutex, which also orders the start of a batcher with Client.Close.
 	byGroup atomic.Pointer[[]groupBatchers]
 	mutex   sync.Mutex

@@ -12,7 +12,8 @@ import (
 type writeState uint8
 
 const (
-	writeQueued writeState = iota
+	writeQueued  writeState = iota
+	writeBlocked            // By the cancellationOrder
 	writeInFlight
 	writeFinished
 )
@@ -24,6 +25,8 @@ type pendingWrite struct {
 	callback Callback
 	batcher  *batcher
 	size     int
+	// blockCount is the number of phases that are not active.
+	blockCount int
 
 	// The remaining fields are guarded by the batcher's mutex. Whoever sets state to
 	// writeFinished sets result and err, which never change afterwards, and runs the callback.
@@ -33,6 +36,9 @@ type pendingWrite struct {
 	state     writeState
 	result    WriteResult
 	err       error
+	// phases is the write's position in the cancellationOrder. firstPhase saves their allocation.
+	phases     []*orderPhase
+	firstPhase [1]*orderPhase
 }
 
 // newFinalError returns the error of a write that gets no further attempt. cause, unless nil, ended the retries.

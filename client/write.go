@@ -83,6 +83,9 @@ func (c *Client) Publish(ctx context.Context, message Message) (WriteResult, err
 // It fails with ErrFailedPrecondition if the transaction commits, has disabled cancellation, or does not allow an abort
 // after a request that may have been processed. If ctx ends before the decision, the error matches
 // ErrCancellationPending, and the cluster decides without a further call.
+//
+// It keeps its order with c's unfinished writes that name id: the start, and messages with id as Recipient or as a part of
+// Key. It is sent after the earlier ones have finished, and the later ones are sent once it is durable.
 func (c *Client) Cancel(ctx context.Context, id string) (WriteResult, error) {
 	return c.performWrite(newCancellation(ctx, id), nil)
 }
@@ -98,7 +101,7 @@ func (c *Client) Terminate(ctx context.Context, id string) (WriteResult, error) 
 // write has no effect and callback does not run.
 //
 // The write is retried until ctx ends, which the client notices within about 50 ms. Writes may share one
-// ctx. Writes that are unfinished at the same time take effect in any order.
+// ctx. Writes that are unfinished at the same time take effect in any order, except as Cancel describes.
 func (c *Client) StartAsync(ctx context.Context, request StartRequest, callback Callback) error {
 	write, err := newStart(ctx, request)
 	if err != nil {

@@ -599,3 +599,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A test relied on a resize moving occupied shards](resize-test-relied-on-unflushed-rows.md)
 - [A new leader deferred a deadline after its fetch had ended](deadline-deferred-after-its-fetch.md)
 - [A download made a valid deployment fail](download-stopped-a-deployment.md)
+- [A cancellation overtook a proof that waited in the same client](cancellation-overtakes-queued-proof.md)

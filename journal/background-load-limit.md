@@ -72,4 +72,3 @@ without a result. `publications`, `lock-grants`, `deadlines`, `feed-outage`, `re
 - **A wake-up of 80,000 on one machine takes over 4 s, not 3 s.** A group settles 25,000-27,000 contracts/s at this latency, of which 15,000 are ordinary. Only a cheaper `Apply` gives both limits.
 - **A partition meets 250 ms only on a quiet host.** While both groups drain, the machine is saturated, and the healthy group has about 3,200 active items. With much steal time it has no spare capacity,
   and the least rate grows until it displaces clients (`TestKnownIssueBacklogDisplacesTheClientsOfABusyGroup`). A backlog of chunks is also recognized only after one window of messages.
-- **A cancellation still overtakes the proofs that a client has queued during an outage.** The client has a queue for each, and cannot tell which proof belongs to which transaction.

@@ -178,6 +178,16 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([(item.action, item.subject) for item in outcome.interventions], [("cancel", "local-cluster")])
         self.assertTrue((await self.client.cancel_transaction(id)).duplicate)
 
+    async def test_keeps_the_order_of_a_cancellation_and_the_writes_of_its_transaction(self) -> None:
+        async def race_writes(id: str, is_message_first: bool) -> str:
+            start = self.client.start_transaction(id, "receive", "unused")
+            send, cancel = self.client.send_message("m", "amounts", id, 1), self.client.cancel_transaction(id)
+            await asyncio.gather(start, *((send, cancel) if is_message_first else (cancel, send)), return_exceptions=True)
+            return (await self.client.wait_for_outcome(id)).status
+
+        statuses = await asyncio.gather(*(race_writes(f"py-ordered-{index}", index % 2 == 0) for index in range(20)))
+        self.assertEqual(statuses, ["committed", "aborted"] * 10)
+
     async def test_paces_refused_starts_and_no_others(self) -> None:
         client = self.create_faulty_client("overload")
         ids = [f"blocked-{index}" for index in range(100)] + [f"paced-{index}" for index in range(4000)]

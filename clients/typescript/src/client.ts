@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Batcher } from "./batcher.js";
 import { type AttemptResult, convertError, RepriseError, WriteAttempts } from "./errors.js";
 import { encodeJson } from "./json.js";
+import { CancellationOrder, waitForActivation } from "./order.js";
 import { OverloadControl } from "./overload.js";
 import { GroupStream, mergeStreams, type Topology } from "./stream.js";
 import { computeBackoffMs, computeDelayMs, Transport } from "./transport.js";
@@ -34,14 +35,16 @@ const WAIT_GRACE_MS = 5000;
 type WriteKind = "starts" | "sends" | "publications" | "cancellations" | "terminations";
 
 /**
- * A client of one cluster. Concurrent calls are batched, and take effect in any order. Each call is retried for
- * `timeoutMs`, by default 60 s, and then rejects with a RepriseError. The type parameter `Result` is not checked.
+ * A client of one cluster. Concurrent calls are batched, and take effect in any order, except as `cancelTransaction`
+ * describes. Each call is retried for `timeoutMs`, by default 60 s, and then rejects with a RepriseError.
+ * The type parameter `Result` is not checked.
  */
 export class Client {
   readonly #transport: Transport;
   readonly #timeoutMs: number;
   readonly #writes: Partial<Record<WriteKind, Batcher<AttemptResult>>> = {};
   readonly #overloadControl = new OverloadControl();
+  readonly #order = new CancellationOrder();
   readonly #lookups: Batcher<Transaction>;
   #longPollCount = 0;
 
@@ -81,6 +84,7 @@ export class Client {
   /**
    * Resolves once the transaction has aborted. A refusal is "failed_precondition". A cancellation that is undecided at
    * the timeout is "outcome_unknown", with `isCancellationPending` if a node has reported it as durable.
+   * It keeps its order with this client's unfinished start of `id`, and its messages with `id` as recipient or in their key.
    */
   cancelTransaction(id: string, options?: CallOptions): Promise<WriteResult> {
     return this.#submitWrite("cancellations", { id }, options);
@@ -180,12 +184,17 @@ export class Client {
 
   async #submitWrite(
     kind: WriteKind,
-    request: { id: string; program?: string; name?: string },
+    request: { id: string; program?: string; name?: string; key?: unknown; recipient?: unknown },
     options?: CallOptions,
   ): Promise<WriteResult> {
     const body = encodeJson(request);
     const deadline = this.#computeDeadline(options);
     const attempts = new WriteAttempts(kind === "cancellations" || kind === "terminations");
+    const ids = kind === "starts" || kind === "cancellations" ? [request.id] : [request.key, request.recipient].flat();
+    const phases = this.#order.addWrite(
+      ids.filter((id) => typeof id === "string"),
+      kind === "cancellations",
+    );
     const runAttempt = async () => {
       try {
         this.#writes[kind] ??= new Batcher(this.#transport, "Submit", kind);
@@ -194,14 +203,24 @@ export class Client {
         return { duplicate: attempts.isDuplicate(result), expired: result.expired ?? false };
       } catch (error) {
         attempts.recordFailure(convertError(error));
+        if (attempts.wasPending) {
+          this.#order.removeWrite(phases);
+        }
         throw error;
       }
     };
     const name = request.program ?? request.name ?? "";
     try {
+      for (const { waiters } of phases) {
+        if (waiters) {
+          await waitForActivation(waiters, deadline);
+        }
+      }
       return await this.#transport.retryCall(() => this.#overloadControl.retryRefusals(runAttempt, kind, name, deadline), deadline);
     } catch (error) {
       throw attempts.getFinalError(convertError(error));
+    } finally {
+      this.#order.removeWrite(phases);
     }
   }
 }

@@ -81,7 +81,7 @@ export class OverloadError extends RepriseError {
 export class WriteAttempts {
   #mayHaveApplied = false;
   #causedAbort = false;
-  #wasPending = false;
+  wasPending = false;
   #beganCancellation = false;
 
   constructor(private readonly isAbort: boolean) {}
@@ -94,7 +94,7 @@ export class WriteAttempts {
   checkResult({ error }: AttemptResult): void {
     if (error) {
       this.#causedAbort ||= error.caused_abort === true;
-      this.#wasPending ||= error.cancellation_pending === true;
+      this.wasPending ||= error.cancellation_pending === true;
       this.#beganCancellation ||= error.began_cancellation === true;
       throw error.code === "overloaded" ? new OverloadError(error) : new RepriseError(error.code, error.message ?? "");
     }
@@ -111,6 +111,6 @@ export class WriteAttempts {
       return lastError;
     }
     const detail = `the write may have taken effect; retry with the same ID: ${lastError.detail}`;
-    return new RepriseError("outcome_unknown", detail, this.#wasPending && !this.#causedAbort);
+    return new RepriseError("outcome_unknown", detail, this.wasPending && !this.#causedAbort);
   }
 }

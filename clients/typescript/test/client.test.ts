@@ -189,6 +189,17 @@ describe("Client", { concurrency: true }, () => {
     assert((await client.cancelTransaction(id)).duplicate);
   });
 
+  test("keeps the order of a cancellation and the writes of its transaction", async () => {
+    const raceWrites = async (id: string, index: number) => {
+      const send = () => client.sendMessage({ id: "m", name: "amounts", key: id, payload: 1 });
+      const cancel = () => client.cancelTransaction(id);
+      const start = client.startTransaction({ id, program: "receive", input: "unused" });
+      await Promise.allSettled([start, ...(index % 2 === 0 ? [send(), cancel()] : [cancel(), send()])]);
+      assert.equal((await client.waitForOutcome(id)).status, index % 2 === 0 ? "committed" : "aborted");
+    };
+    await Promise.all(createIds("ordered", 20).map(raceWrites));
+  });
+
   test("reports a pending cancellation, its refusal and the sent request", async () => {
     const id = "ts-payment";
     const idempotencyKey = await startPayment(id);

@@ -12,6 +12,7 @@ from typing import Any, Self
 from ._batcher import Batcher
 from ._errors import RepriseError, WriteAttempts
 from ._json import encode_json
+from ._order import CancellationOrder, wait_for_activation
 from ._overload import OverloadControl
 from ._stream import GroupStream, merge_streams
 from ._transport import Transport, compute_backoff
@@ -31,8 +32,8 @@ ABSENT = object()
 class Client:
     """A client of the cluster at `url`, which is the address of a node or a load balancer. It belongs to one event loop.
 
-    Concurrent calls are batched, and take effect in any order. Each call is retried for `timeout_ms`, and then raises a
-    RepriseError. A write whose task is cancelled may still take effect.
+    Concurrent calls are batched, and take effect in any order, except as `cancel_transaction` describes. Each call is retried
+    for `timeout_ms`, and then raises a RepriseError. A write whose task is cancelled may still take effect.
 
     `ca_file` replaces the system's certificate authorities. If `token` is a function, it is called for each request.
     """
@@ -49,6 +50,7 @@ class Client:
         self._timeout_ms = timeout_ms
         self._writes = {kind: Batcher(self._transport, "Submit", kind, kind) for kind in ("starts", "sends", "publications", *ABORT_KINDS)}
         self._overload_control = OverloadControl()
+        self._order = CancellationOrder()
         self._lookups = Batcher(self._transport, "Lookup", "ids", "transactions")
         self._long_polls = asyncio.Semaphore(MAX_LONG_POLLS)
 
@@ -119,6 +121,8 @@ class Client:
 
         A refusal raises "failed_precondition". A cancellation that is undecided at the timeout raises "outcome_unknown",
         with `is_cancellation_pending` if a node has reported it as durable.
+
+        It keeps its order with this client's unfinished start of `id`, and its messages with `id` as recipient or in their key.
         """
         return await self._submit_write("cancellations", {"id": id}, timeout_ms)
 
@@ -208,6 +212,7 @@ class Client:
         body = encode_json({name: value for name, value in request.items() if value is not (ABSENT if name in PAYLOAD_FIELDS else None)})
         deadline = self._compute_deadline(timeout_ms)
         attempts = WriteAttempts(is_abort=kind in ABORT_KINDS)
+        phases = self._order.add_write(list_named_ids(kind, request), is_cancellation=kind == "cancellations")
 
         async def run_attempt() -> WriteResult:
             try:
@@ -215,16 +220,27 @@ class Client:
                 attempts.check_result(result)
             except RepriseError as error:
                 attempts.record_failure(error)
+                if attempts.was_pending:
+                    self._order.remove_write(phases)
                 raise
             return WriteResult(attempts.is_duplicate(result), result.get("expired", False))
 
         name = request.get("program") or request.get("name")
         try:
+            await wait_for_activation(phases, deadline)
             return await self._transport.retry_call(
                 lambda: self._overload_control.retry_refusals(run_attempt, kind, name, deadline), deadline
             )
         except RepriseError as error:
             raise attempts.get_final_error(error) from None
+        finally:
+            self._order.remove_write(phases)
+
+
+def list_named_ids(kind: str, request: dict[str, object]) -> list[str]:
+    """Returns the transaction IDs whose cancellations keep their order with the write. The server rejects values of other types."""
+    key = request["id"] if kind in ("starts", "cancellations") else request.get("key") or request.get("recipient")
+    return [part for part in (key if isinstance(key, list) else [key]) if isinstance(part, str)]
 
 
 def build_message(

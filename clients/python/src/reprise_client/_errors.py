@@ -61,7 +61,7 @@ class WriteAttempts:
 
     def __init__(self, is_abort: bool) -> None:
         self._is_abort = is_abort
-        self._may_have_applied = self._caused_abort = self._was_pending = self._began_cancellation = False
+        self._may_have_applied = self._caused_abort = self.was_pending = self._began_cancellation = False
 
     def record_failure(self, error: RepriseError) -> None:
         self._may_have_applied |= error.code not in REFUSAL_CODES
@@ -70,7 +70,7 @@ class WriteAttempts:
         """Raises the error in `result`, if there is one, and records its flags."""
         if error := result.get("error"):
             self._caused_abort |= error.get("caused_abort", False)
-            self._was_pending |= error.get("cancellation_pending", False)
+            self.was_pending |= error.get("cancellation_pending", False)
             self._began_cancellation |= error.get("began_cancellation", False)
             if error["code"] == "overloaded":
                 raise OverloadError("overloaded", error.get("message", ""), error)
@@ -85,4 +85,4 @@ class WriteAttempts:
         if not self._may_have_applied or code in ("conflict", "already_used") or (self._is_abort and code == "failed_precondition"):
             return last_error
         message = f"the write may have taken effect; retry with the same ID: {last_error.message}"
-        return RepriseError("outcome_unknown", message, self._was_pending and not self._caused_abort)
+        return RepriseError("outcome_unknown", message, self.was_pending and not self._caused_abort)
