@@ -600,3 +600,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A new leader deferred a deadline after its fetch had ended](deadline-deferred-after-its-fetch.md)
 - [A download made a valid deployment fail](download-stopped-a-deployment.md)
 - [A cancellation overtook a proof that waited in the same client](cancellation-overtakes-queued-proof.md)
+- [One slow log seemed to raise the median latency by 5 ms](one-slow-log.md)

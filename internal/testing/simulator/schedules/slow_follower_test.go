@@ -3,6 +3,7 @@ package schedules
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestSlowResponsiveFollowerDelaysOnlyTheFirstCommits(t *testing.T) {
@@ -46,27 +46,38 @@ func TestSlowResponsiveFollowerDelaysOnlyTheFirstCommits(t *testing.T) {
 	}
 }
 
-// A follower attests before its own log has the entry, so no commit waits for the whole delay.
-func TestKnownIssueOneSlowLogRaisesTheMedianLatency(t *testing.T) {
-	const logDelay = 15 * time.Millisecond
+// The commits of a transaction take about 1.5 ms longer, because their majority is then three of four replicas. The
+// medians of two runs also differ by chance, by up to 3 ms, so the test alternates several.
+func TestFollowerAttestsBeforeItsOwnLogHasTheEntry(t *testing.T) {
+	const logDelay, pairCount, maxAddedWait = 15 * time.Millisecond, 3, time.Millisecond
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		follower := s.listPeers(s.waitForSettledLeader())[0]
-		healthy := s.measureLatencies(func(int) {})
-		follower.SetLogDelay(logDelay)
-		s.Hooks.OnProposal = func(_ *simulator.Node, entry *enginepb.Entry) {
-			for _, decision := range entry.Decisions {
-				s.require(decision.Attesters == 1<<platform.GroupSize-1, "a decision has the attesters %05b, expected all", decision.Attesters)
+		latencies, waits := map[time.Duration][]time.Duration{}, map[time.Duration][]time.Duration{}
+		stepTimes := map[uint64]time.Duration{}
+		s.Hooks.OnCommit = func(_ *simulator.Node, entry *enginepb.Entry) {
+			for _, step := range entry.Steps {
+				stepTimes[step.Transaction] = s.World.Now()
 			}
 		}
-		delayed, median := s.measureLatencies(func(int) {}), len(healthy)/2
-		s.Hooks.OnProposal = nil
-		s.t.Logf("median %v, against %v without the delay", delayed[median], healthy[median])
-		var err error
-		if delayed[median] >= healthy[median]+logDelay/3 {
-			err = fmt.Errorf("one slow log raises the median latency from %v to %v", healthy[median], delayed[median])
+		for _, delay := range slices.Repeat([]time.Duration{0, logDelay}, pairCount) {
+			follower.SetLogDelay(delay)
+			s.Hooks.OnProposal = func(_ *simulator.Node, entry *enginepb.Entry) {
+				for _, decision := range entry.Decisions {
+					s.require(decision.Attesters == 1<<platform.GroupSize-1, "a decision has the attesters %05b, expected all", decision.Attesters)
+					waits[delay] = append(waits[delay], s.World.Now()-stepTimes[decision.Transaction])
+				}
+			}
+			latencies[delay] = append(latencies[delay], s.measureLatencies(func(int) {})...)
 		}
-		s.require(delayed[median] <= healthy[median]+logDelay/3, "%v", err)
-		testkit.ExpectFailure(s.t, err)
+		s.Hooks = simulator.Hooks{}
+		requireMedian := func(name string, samples map[time.Duration][]time.Duration, maxIncrease time.Duration) {
+			getMedian := func(values []time.Duration) time.Duration { return slices.Sorted(slices.Values(values))[len(values)/2] }
+			healthy, delayed := getMedian(samples[0]), getMedian(samples[logDelay])
+			s.t.Logf("the median %s is %v, against %v without the delay", name, delayed, healthy)
+			s.require(delayed < healthy+maxIncrease, "one slow log raises the median %s from %v to %v", name, healthy, delayed)
+		}
+		requireMedian("latency", latencies, logDelay/3)
+		requireMedian("wait for attestations", waits, maxAddedWait)
 	})
 }
 
