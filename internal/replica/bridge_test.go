@@ -66,14 +66,25 @@ func requireReaders(t *testing.T, rows *exportpb.Batch, expected ...uint64) {
 }
 
 func TestExactlyTheUnprovenKeysAreQuarantined(t *testing.T) {
-	for key, byteCounts := range map[string][]int{"deleted": {10, 200, 0}, "lost-twice": {10, 200, 20, 201}} {
+	g := newLossyGroup(t)
+	g.writeValues("lost", 10, 200)
+	requireQuarantinedKeys(t, g.exportMachine(g.loadReplica(g.writeDamagedSnapshot())), "lost")
+	requireQuarantinedKeys(t, g.exportBackup(g.blocks...))
+	requireQuarantinedKeys(t, g.exportMachine(g.requireReplay()))
+
+	g = newLossyGroup(t)
+	g.data.isIntact = true
+	g.writeValues("grown", 10, 200, 20)
+	requireQuarantinedKeys(t, g.exportMachine(g.requireReplay()))
+
+	for key, byteCounts := range map[string][]int{"deleted": {10, 200, 0}, "replaced": {10, 200, 20}, "lost-twice": {10, 200, 20, 201}} {
 		g := newLossyGroup(t)
 		g.writeValues("intact", 300)
 		g.writeValues(key, byteCounts...)
 		requireQuarantinedKeys(t, g.exportMachine(g.loadReplica(g.writeDamagedSnapshot())), key)
 		requireQuarantinedKeys(t, g.exportBackup(), key)
-		requireQuarantinedKeys(t, g.exportBackup(g.blocks...))
-		requireQuarantinedKeys(t, g.exportMachine(g.requireReplay()))
+		requireQuarantinedKeys(t, g.exportBackup(g.blocks...), key)
+		requireQuarantinedKeys(t, g.exportMachine(g.requireReplay()), key)
 	}
 }
 

@@ -171,7 +171,7 @@ func (h *lostValueHandler) noteSuspectKeys() {
 	}
 	for _, finding := range h.report.Findings {
 		switch finding.Status {
-		case maprepair.StatusConfirmed, maprepair.StatusReplaced, maprepair.StatusCounterRestored:
+		case maprepair.StatusConfirmed, maprepair.StatusCounterRestored:
 			h.state.NoteSuspectKey(finding.Address, false)
 		case maprepair.StatusNameLost:
 			h.quarantineCandidates(finding.Address)

@@ -473,7 +473,7 @@ func TestRestoreTakesLastWritesFromHistoryUnlessLaterOnesHaveExpired(t *testing.
 		g.requireValue(machine, key, byteCount)
 	}
 	if !maps.Equal(statuses, map[string]maprepair.Status{
-		"expired": maprepair.StatusAmbiguous, "deleted": maprepair.StatusReplaced, "lost-twice": maprepair.StatusConfirmed,
+		"expired": maprepair.StatusAmbiguous, "deleted": maprepair.StatusReplaced, "lost-twice": maprepair.StatusReplaced,
 	}) {
 		t.Errorf("the statuses are %v", statuses)
 	}

@@ -99,7 +99,9 @@ func (s *State) applyEffects(p *participation, commit *groupMessage, mayHaveRunI
 			a.amount, s.result.Changes = a.amount+e.delta, append(s.result.Changes, change)
 		case effectWrite:
 			change.Value = bytes.Clone(e.decodeDetails().Value)
-			s.releaseAccount(p, e).value = change.Value
+			a := s.releaseAccount(p, e)
+			s.quarantineReplacedValue(p, a, change.Value)
+			a.value = change.Value
 			s.result.Changes = append(s.result.Changes, change)
 		case effectMessage:
 			if !hasPreparedMessages {

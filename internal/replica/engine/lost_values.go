@@ -72,6 +72,8 @@ type lostValueTracker struct {
 	suspectCounters map[string]bool
 	// suspectKeys maps the address of each suspect key to whether it is quarantined; see upgrade_damage.go.
 	suspectKeys map[string]bool
+	// grownKeys has the addresses whose present values may have been lost.
+	grownKeys map[string]bool
 	// unprovenCause is for CheckLogProven.
 	unprovenCause string
 	// stepHistories is indexed by transaction number. term is the Raft term of the present entry.
@@ -90,7 +92,7 @@ type lostValueTracker struct {
 // TrackLostValues must precede Load and Apply for data that the release of format version 3 may have written.
 func (s *State) TrackLostValues(handler LostValueHandler) {
 	s.accounts.lostValues = &lostValueTracker{
-		state: s, handler: handler, suspectCounters: map[string]bool{}, suspectKeys: map[string]bool{},
+		state: s, handler: handler, suspectCounters: map[string]bool{}, suspectKeys: map[string]bool{}, grownKeys: map[string]bool{},
 		stepHistories: map[uint64]*stepHistory{}, unverifiedFailures: map[uint64]*enginepb.Failure{},
 		successorHashes: map[uint64]uint64{}, verifiedRecords: map[uint64]bool{},
 		outboxes: make([]outboxReplay, s.groupCount),
@@ -144,7 +146,7 @@ func (l *lostValueTracker) observeWrite(a *account) {
 	}
 	getVarintSize := func(value []byte) int { return protowire.SizeVarint(uint64(len(value))) }
 	growth := getVarintSize(a.value) - getVarintSize(a.stored.value)
-	if (growth > 0 || l.suspectKeys[string(a.address)]) && !l.state.IsQuiesced() {
+	if growth > 0 && !l.suspectKeys[string(a.address)] && !l.state.IsQuiesced() {
 		l.suspectKeys[string(a.address)] = false // The log proves the new value.
 	}
 	if growth <= 0 {

@@ -15,11 +15,29 @@ import (
 
 // A key is suspect if the repair of a snapshot has found it damaged, or if the log of format version 3 has a write to it
 // that the release of that version could lose. Replicas know different keys, so the leader logs its own before the raise
-// to version 4. A suspect key is quarantined unless the log, the history or a hash proves its value.
+// to version 4. A suspect key is quarantined unless the log, the history or a hash proves its value, and that
+// no write has followed a loss. Such a write may derive from a wrong read.
 
 // NoteSuspectKey records a finding of the repair. It must precede the raise to format version 4.
 func (s *State) NoteSuspectKey(address []byte, isQuarantined bool) {
 	s.accounts.lostValues.suspectKeys[string(address)] = isQuarantined
+}
+
+// quarantineReplacedValue precedes the commit of value by p. The log has the misreads of this group's transactions, but not those of others.
+func (s *State) quarantineReplacedValue(p *participation, a *account, value []byte) {
+	tracker := s.getLostValueTracker()
+	if tracker == nil {
+		return
+	}
+	address := string(a.address)
+	if a.isMisread || p.home != s.group && tracker.grownKeys[address] {
+		tracker.suspectKeys[address] = true
+	}
+	if keyspace.MayBeLost(len(a.value), len(value)) {
+		tracker.grownKeys[address] = true
+	} else {
+		delete(tracker.grownKeys, address)
+	}
 }
 
 // listSuspectKeys returns what this replica knows, in ascending order of address. It may read the disk.

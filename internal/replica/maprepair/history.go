@@ -3,8 +3,10 @@ package maprepair
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
@@ -21,6 +23,8 @@ type committedWrite struct {
 // writeCollector finds the last committed write to some addresses. The writes to one address have rising timestamps.
 type writeCollector struct {
 	lastWrites map[string]*committedWrite
+	// lengths has the length of each write to those addresses by its timestamp.
+	lengths map[string]map[int64]int
 	// counterSums has the sum of the committed deltas of each overwritten counter.
 	counterSums map[string]int64
 	// expiredTimestamp is the highest of a commit whose effects have expired.
@@ -30,12 +34,12 @@ type writeCollector struct {
 // ApplyHistory gives each damaged map entry the value of its last committed write, unless a later one may have expired.
 // Only a backup allows that, because a write is in the history of its transaction's home group.
 func (r *Report) ApplyHistory(store *datastore.Store, readHistories HistoryReader) error {
-	collector := writeCollector{lastWrites: map[string]*committedWrite{}, counterSums: map[string]int64{}}
+	collector := writeCollector{lastWrites: map[string]*committedWrite{}, lengths: map[string]map[int64]int{}, counterSums: map[string]int64{}}
 	for _, f := range r.Findings {
 		if f.Status == StatusCounterLost {
 			collector.counterSums[string(f.Address)] = 0
 		}
-		collector.lastWrites[string(f.Address)] = &committedWrite{}
+		collector.lastWrites[string(f.Address)], collector.lengths[string(f.Address)] = &committedWrite{}, map[int64]int{}
 	}
 	if err := readHistories(collector.addBlock); err != nil {
 		return err
@@ -51,13 +55,24 @@ func (r *Report) ApplyHistory(store *datastore.Store, readHistories HistoryReade
 			f.OtherValues = append(f.OtherValues, f.Value)
 		}
 		f.Status, f.Value, f.OtherValues = StatusReplaced, write.value, slices.DeleteFunc(f.OtherValues, isLast)
-		if slices.ContainsFunc(f.lostValues, isLast) {
+		if slices.ContainsFunc(f.lostValues, isLast) && !hasEarlierLoss(collector.lengths[string(f.Address)]) {
 			f.Status = StatusConfirmed
 		}
 		store.Put(f.Address, f.Value)
 	}
 	r.restoreCounters(store, collector.counterSums)
 	return store.Err()
+}
+
+// hasEarlierLoss reports whether a write before the last one of lengths may have been lost.
+func hasEarlierLoss(lengths map[int64]int) bool {
+	timestamps := slices.Sorted(maps.Keys(lengths))
+	for i := 1; i < len(timestamps)-1; i++ {
+		if keyspace.MayBeLost(lengths[timestamps[i-1]], lengths[timestamps[i]]) {
+			return true
+		}
+	}
+	return false
 }
 
 // restoreCounters has no effect unless the hash confirms all of sums, since the history may be incomplete.
@@ -118,7 +133,11 @@ func (c *writeCollector) addCommit(timestamp int64, encodedAudit []byte) error {
 			c.counterSums[string(effect.Address)] += effect.Delta
 		}
 		write := c.lastWrites[string(effect.Address)]
-		if effect.Kind == programpb.EffectKind_EFFECT_KIND_WRITE && write != nil && timestamp >= write.timestamp {
+		if effect.Kind != programpb.EffectKind_EFFECT_KIND_WRITE || write == nil {
+			continue
+		}
+		c.lengths[string(effect.Address)][timestamp] = len(effect.Value)
+		if timestamp >= write.timestamp {
 			*write = committedWrite{timestamp, bytes.Clone(effect.Value)}
 		}
 	}
