@@ -601,3 +601,5 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A download made a valid deployment fail](download-stopped-a-deployment.md)
 - [A cancellation overtook a proof that waited in the same client](cancellation-overtakes-queued-proof.md)
 - [One slow log seemed to raise the median latency by 5 ms](one-slow-log.md)
+- [One batch of conflicting writes blocked a group](conflicts-cost-more-than-their-request.md)
+- [Look-ups took gigabytes, and a flood of reads deposed leaders](lookups-and-reads-without-a-bound.md)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -9,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
+	"github.com/gendry-freight/reprise/internal/replica/read"
 )
 
 // backend implements routing.Node by posting calls to the loop of the present replica instance.
@@ -79,7 +81,7 @@ func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]re
 	if current := b.instance.Load(); current != nil {
 		refusals = current.replica.Writes.GetRefusals()
 	}
-	submitWrites := replicaapi.PrepareWrites(writes, refusals)
+	submitWrites := replicaapi.PrepareWrites(writes, refusals, func() bool { return ctx.Err() != nil })
 	b.elections.waitForLeader(ctx)
 	b.writes.beginWrite()
 	defer b.writes.endWrite()
@@ -90,13 +92,33 @@ func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]re
 
 func (b backend) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
 	b.elections.waitForLeader(ctx)
-	return limitLookup(ctx, b.pendingLookupIDs, len(request.Ids), func() (*reprisev1.LookupResponse, error) {
-		return callHandler(context.WithoutCancel(ctx), b.node, notLeader, replicaapi.LookUpTransactions, request)
+	return limitQuery(ctx, b.lookupLimiter, len(request.Ids), func(func()) (*reprisev1.LookupResponse, error) {
+		query := replica.LookupQuery{IDs: request.Ids, IncludeAudit: request.IncludeAudit, IsAbandoned: func() bool { return ctx.Err() != nil }}
+		statuses, err := callReplica(context.WithoutCancel(ctx), b.node, notLeader, func(r *replica.Replica, done replicaapi.Callback[[]replica.TransactionStatus]) {
+			r.Transactions.LookUpTransactions(query, replicaapi.ConvertError(done))
+		})
+		if err != nil {
+			return nil, err
+		}
+		return replicaapi.NewLookupResponse(b.config.Self.Group, request, statuses), nil
 	})
 }
 
 func (b backend) Read(ctx context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {
-	return callHandler(ctx, b.node, notLeader, replicaapi.ReadSnapshot, request)
+	return limitQuery(ctx, b.readLimiter, len(request.Keys), func(release func()) (*reprisev1.ReadResponse, error) {
+		addresses := replicaapi.ListReadAddresses(request)
+		snapshot, err := callReplica(context.WithoutCancel(ctx), b.node, notLeader, func(r *replica.Replica, done replicaapi.Callback[*read.Snapshot]) {
+			timer := time.AfterFunc(maxReadHoldTime, release)
+			r.Reads.ReadSnapshot(addresses, replicaapi.ConvertError(func(snapshot *read.Snapshot, err *reprisev1.Error) {
+				timer.Stop()
+				done(snapshot, err)
+			}))
+		})
+		if err != nil {
+			return nil, err
+		}
+		return replicaapi.NewReadResponse(request, snapshot), nil
+	})
 }
 
 func (b backend) FindName(ctx context.Context, request *reprisev1.FindNameRequest) (bool, error) {

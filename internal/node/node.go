@@ -16,8 +16,6 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
@@ -80,8 +78,8 @@ type node struct {
 	upgrade upgradeProgress
 	// upgradeCommit is nil unless this data directory has seen an upgrade.
 	upgradeCommit *reprisev1.UpgradeCommit
-	// pendingLookupIDs is the argument of limitLookup.
-	pendingLookupIDs *semaphore.Weighted
+	// These are arguments of limitQuery.
+	lookupLimiter, readLimiter queryLimiter
 	// isShardMapStored belongs to the goroutine that runs the instances.
 	isShardMapStored bool
 	acceptance       acceptance
@@ -126,7 +124,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	}
 	n := &node{
 		config: config, upgradeCommit: readUpgradeCommit(config.DataDirectory, formatversion.Latest),
-		pendingLookupIDs: semaphore.NewWeighted(maxPendingLookupIDs), initializationRequests: make(chan initializationRequest),
+		lookupLimiter: newQueryLimiter(maxPendingLookupIDs), readLimiter: newQueryLimiter(maxPendingReadKeys), initializationRequests: make(chan initializationRequest),
 	}
 	n.isShardMapStored, err = checkStoredShardMap(config)
 	if err != nil {

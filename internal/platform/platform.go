@@ -49,6 +49,7 @@ const (
 	QueueArchiveSnapshot              // Uploads of snapshots and history, and the archive's retention.
 	QueueArchiveRead                  // Other accesses to the archive.
 	QueueRows                         // Writes and compactions of the segments of open transactions and messages.
+	QueueDigest                       // Digests and comparisons of the values of writes.
 	QueueLoad                         // The first of the queues that read committed data and rows ahead of Apply.
 
 	// QueueQuery is the first of the queues for reads of history other than those of QueueLookup.

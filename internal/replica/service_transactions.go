@@ -1,16 +1,19 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
@@ -20,6 +23,9 @@ const (
 	reservedIDPollInterval = 10 * time.Millisecond
 	reservedIDTimeout      = 2 * time.Second
 )
+
+// maxLookupSliceBytes is the size of the decoded rows at which a look-up yields the stage.
+const maxLookupSliceBytes = 1 << 20
 
 // TransactionService looks up transactions.
 type TransactionService struct {
@@ -51,79 +57,135 @@ type TransactionStatus struct {
 	Finished history.Entry
 }
 
-// LookUpTransactions returns the status of each of ids, whose home must be this group, as of some moment after the
-// call.
-func (s *TransactionService) LookUpTransactions(
-	ids []string, includeAudit bool, done func([]TransactionStatus, *request.Error),
-) {
-	s.pollTransactions(ids, includeAudit, s.loop.Now()+reservedIDTimeout, done)
+// LookupQuery names transactions whose home must be this group.
+type LookupQuery struct {
+	IDs          []string
+	IncludeAudit bool
+	// IsAbandoned, unless nil, reports on any goroutine whether the caller has stopped waiting.
+	IsAbandoned func() bool
 }
 
-// pollTransactions waits until deadline for each reserved ID to be started or freed.
-func (s *TransactionService) pollTransactions(
-	ids []string, includeAudit bool, deadline time.Duration, done func([]TransactionStatus, *request.Error),
-) {
+// LookUpTransactions returns the status of each ID as of some moment after the call. Any goroutine may read the statuses.
+func (s *TransactionService) LookUpTransactions(query LookupQuery, done func([]TransactionStatus, *request.Error)) {
 	if err := s.leadership.checkServing(); err != nil {
 		done(nil, err)
 		return
 	}
-	answer := holdAnswer(s.leadership, request.NotLeader, done)
-	runAfterReadIndex(s.leadership, answer, func() {
-		if err := s.shardMap.checkHome(ids...); err != nil {
-			answer(nil, err)
-			return
+	l := &lookup{
+		TransactionService: s, query: query, answer: holdAnswer(s.leadership, request.NotLeader, done), deadline: s.loop.Now() + reservedIDTimeout,
+		statuses: make([]TransactionStatus, len(query.IDs)), unreadIndexes: make([]int, len(query.IDs)),
+		remainingBytes: limits.MaxLookupBytes, loadedIndexes: map[string]int{}, serving: s.leadership.leader,
+	}
+	for index := range l.unreadIndexes {
+		l.unreadIndexes[index] = index
+	}
+	runAfterReadIndex(s.leadership, l.answer, l.readSlice)
+}
+
+// lookup is a call of LookUpTransactions. It reads its IDs in slices, between which the stage handles other events.
+type lookup struct {
+	*TransactionService
+	query    LookupQuery
+	deadline time.Duration
+	statuses []TransactionStatus
+	// The present round has still to read unreadIndexes, and has found reservedIndexes, which the next round reads.
+	unreadIndexes, reservedIndexes []int
+	// loadedIndexes has the open transactions whose rows were decoded, so that a repeated ID shares its status.
+	loadedIndexes map[string]int
+	// remainingBytes is what limits.MaxLookupBytes leaves after the statuses so far.
+	remainingBytes int
+	// serving confirms the answer, so it must have read every slice.
+	serving *leader.Leader
+	answer  func([]TransactionStatus, *request.Error)
+}
+
+// readSlice looks in the state first and then in the history, which is the order in which a transaction passes through them.
+func (l *lookup) readSlice() {
+	if l.query.IsAbandoned != nil && l.query.IsAbandoned() {
+		l.finishSlice(history.ErrAbandoned)
+		return
+	}
+	ids := l.listIDs(l.unreadIndexes)
+	if l.leadership.leader != l.serving {
+		l.answer(nil, leader.NewUnconfirmedError(request.NotLeader, l.self))
+		return
+	}
+	if err := cmp.Or(l.leadership.checkServing(), l.shardMap.checkHome(ids...)); err != nil {
+		l.answer(nil, err)
+		return
+	}
+	closedIndexes := l.readState(ids)
+	l.findOutcomes(l.listIDs(closedIndexes), l.query.IncludeAudit, func(entries []history.Entry, err error) {
+		for i, entry := range entries {
+			l.statuses[closedIndexes[i]].Finished = entry
+			l.remainingBytes -= entry.Outcome.SizeVT() + entry.Audit.SizeVT()
 		}
-		s.readStatuses(ids, includeAudit, func(statuses []TransactionStatus, reservedIndexes []int, err error) {
-			switch {
-			case errors.Is(err, history.ErrTooLarge):
-				answer(nil, request.NewError(request.InvalidArgument, "ids: %v; look up fewer IDs", err))
-			case err != nil:
-				answer(nil, s.leadership.newUnavailableError(err))
-			case len(reservedIndexes) == 0:
-				answer(statuses, nil)
-			case s.loop.Now() < deadline:
-				s.loop.After(reservedIDPollInterval, func() { s.pollTransactions(ids, includeAudit, deadline, done) })
-			default:
-				answer(nil, admission.NewReservedIDError(ids[reservedIndexes[0]]))
-			}
-		})
+		l.finishSlice(err)
 	})
 }
 
-// readStatuses looks in the state first and then in the history, which is the order in which a transaction passes
-// through them. reservedIndexes lists the ids that are in neither, but are reserved.
-func (s *TransactionService) readStatuses(
-	ids []string, includeAudit bool, done func(statuses []TransactionStatus, reservedIndexes []int, err error),
-) {
-	state, statuses := s.machine.state, make([]TransactionStatus, len(ids))
-	var closedIDs []string
-	var closedIndexes, reservedIndexes []int
-	for i, id := range ids {
+func (l *lookup) listIDs(indexes []int) []string {
+	ids := make([]string, len(indexes))
+	for i, index := range indexes {
+		ids[i] = l.query.IDs[index]
+	}
+	return ids
+}
+
+// readState takes the first of unreadIndexes, whose IDs are ids, and returns those that are not open.
+func (l *lookup) readState(ids []string) (closedIndexes []int) {
+	state := l.machine.state
+	for i, loadedBytes := 0, 0; i < len(ids) && loadedBytes < maxLookupSliceBytes && l.remainingBytes >= 0; i++ {
 		if i%engine.PrefetchBatchSize == 0 {
 			state.PrefetchIDs(ids[i:min(len(ids), i+engine.PrefetchBatchSize)])
 		}
-		if number, isOpen := state.FindTransactionNumber(id); isOpen {
-			statuses[i] = describeOpenTransaction(state, number, includeAudit)
-			continue
+		index, rowBytes := l.unreadIndexes[0], 0
+		status := &l.statuses[index]
+		l.unreadIndexes = l.unreadIndexes[1:]
+		if loadedIndex, isLoaded := l.loadedIndexes[ids[i]]; isLoaded {
+			*status = l.statuses[loadedIndex]
+		} else if number, isOpen := state.FindTransactionNumber(ids[i]); isOpen {
+			*status, rowBytes = describeOpenTransaction(state, number, l.query.IncludeAudit)
+			if rowBytes > 0 {
+				l.loadedIndexes[ids[i]] = index
+			}
+		} else {
+			closedIndexes = append(closedIndexes, index)
+			if reservation := state.FindIDReservation(ids[i]); reservation != nil {
+				l.reservedIndexes, rowBytes = append(l.reservedIndexes, index), len(reservation.Input)
+			}
 		}
-		closedIDs, closedIndexes = append(closedIDs, id), append(closedIndexes, i)
-		if state.FindIDReservation(id) != nil {
-			reservedIndexes = append(reservedIndexes, i)
-		}
+		loadedBytes += rowBytes
+		l.remainingBytes -= len(status.StageResult) + len(status.Diagnostic)
 	}
-	s.findOutcomes(closedIDs, includeAudit, func(entries []history.Entry, err error) {
-		for i, entry := range entries {
-			statuses[closedIndexes[i]].Finished = entry
-		}
-		isFinished := func(index int) bool { return statuses[index].Finished.Outcome != nil }
-		done(statuses, slices.DeleteFunc(reservedIndexes, isFinished), err)
-	})
+	return closedIndexes
 }
 
-func describeOpenTransaction(state *engine.State, number uint64, includeDeployment bool) TransactionStatus {
-	status := TransactionStatus{IsOpen: true}
+// finishSlice continues with the next slice, or else waits until the deadline for each reserved ID to be started or freed.
+func (l *lookup) finishSlice(err error) {
+	l.reservedIndexes = slices.DeleteFunc(l.reservedIndexes, func(index int) bool { return l.statuses[index].Finished.Outcome != nil })
+	switch {
+	case errors.Is(err, history.ErrTooLarge) || l.remainingBytes < 0 && len(l.statuses) > 1:
+		l.answer(nil, request.NewError(request.InvalidArgument, "ids: %v; look up fewer IDs", history.ErrTooLarge))
+	case err != nil:
+		l.answer(nil, l.leadership.newUnavailableError(err))
+	case len(l.unreadIndexes) > 0:
+		l.loop.After(0, l.readSlice)
+	case len(l.reservedIndexes) == 0:
+		l.answer(l.statuses, nil)
+	case l.loop.Now() < l.deadline:
+		l.unreadIndexes, l.reservedIndexes = l.reservedIndexes, nil
+		l.loop.After(reservedIDPollInterval, l.readSlice)
+	default:
+		l.answer(nil, admission.NewReservedIDError(l.query.IDs[l.reservedIndexes[0]]))
+	}
+}
+
+// describeOpenTransaction also returns the size of what it has decoded.
+func describeOpenTransaction(state *engine.State, number uint64, includeDeployment bool) (status TransactionStatus, rowBytes int) {
+	status.IsOpen = true
 	if !includeDeployment && !state.HasDelayedAborts() && !state.HasContinued(number) {
-		return status // The record need not be decoded.
+		return status, 0
 	}
 	reader := stateview.NewReader(state)
 	t, _ := reader.FindTransaction(number)
@@ -137,15 +199,15 @@ func describeOpenTransaction(state *engine.State, number uint64, includeDeployme
 	if includeDeployment || status.IsHeld {
 		status.DeploymentID = hex.EncodeToString(state.GetDeployment(t.Deployment).GetDigest())
 	}
-	return status
+	return status, t.GetByteCount()
 }
 
 // findOutcomes also returns the audits if an outcome may be expired.
-func (s *TransactionService) findOutcomes(ids []string, includeAudit bool, done func([]history.Entry, error)) {
-	s.history.FindOutcomes(ids, includeAudit, func(entries []history.Entry, err error) {
+func (l *lookup) findOutcomes(ids []string, includeAudit bool, done func([]history.Entry, error)) {
+	l.history.FindOutcomesUpTo(ids, includeAudit, l.remainingBytes, l.query.IsAbandoned, func(entries []history.Entry, err error) {
 		needsAudit := func(entry history.Entry) bool { return MayBeExpired(entry.Outcome) }
 		if !includeAudit && slices.ContainsFunc(entries, needsAudit) {
-			s.history.FindOutcomes(ids, true, done)
+			l.findOutcomes(ids, true, done)
 		} else {
 			done(entries, err)
 		}

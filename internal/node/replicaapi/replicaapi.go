@@ -35,9 +35,12 @@ func convertAnswer[Answer, Response any](
 }
 
 // PrepareWrites hashes validated writes on the calling goroutine, and returns the function that submits them on the
-// scheduling stage. refusals may be nil.
-func PrepareWrites(writes []request.Write, refusals *admission.Refusals) func(*replica.Replica, Callback[[]request.WriteResult]) {
+// scheduling stage. refusals and isAbandoned may be nil.
+func PrepareWrites(
+	writes []request.Write, refusals *admission.Refusals, isAbandoned func() bool,
+) func(*replica.Replica, Callback[[]request.WriteResult]) {
 	batch := admission.NewRequest(writes, refusals)
+	batch.IsAbandoned = isAbandoned
 	return func(r *replica.Replica, done Callback[[]request.WriteResult]) {
 		r.Writes.SubmitWrites(batch, ConvertError(done))
 	}

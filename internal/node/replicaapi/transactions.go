@@ -16,17 +16,22 @@ import (
 
 // LookUpTransactions is the Handler of Lookup.
 func LookUpTransactions(r *replica.Replica, query *reprisev1.LookupRequest, done Callback[*reprisev1.LookupResponse]) {
-	buildResponse := func(statuses []replica.TransactionStatus) *reprisev1.LookupResponse {
-		transactions := make([]*reprisev1.Transaction, len(statuses))
-		for i, status := range statuses {
-			transactions[i] = convertTransactionStatus(r.GetNodeID().Group, query.Ids[i], status)
-		}
-		if !query.IncludeAudit {
-			RemoveAudits(transactions)
-		}
-		return &reprisev1.LookupResponse{Transactions: transactions}
+	r.Transactions.LookUpTransactions(replica.LookupQuery{IDs: query.Ids, IncludeAudit: query.IncludeAudit},
+		convertAnswer(done, func(statuses []replica.TransactionStatus) *reprisev1.LookupResponse {
+			return NewLookupResponse(r.GetNodeID().Group, query, statuses)
+		}))
+}
+
+// NewLookupResponse converts the answer to query. It hashes and decodes each audit, so a node calls it off the stage.
+func NewLookupResponse(group int, query *reprisev1.LookupRequest, statuses []replica.TransactionStatus) *reprisev1.LookupResponse {
+	transactions := make([]*reprisev1.Transaction, len(statuses))
+	for i, status := range statuses {
+		transactions[i] = convertTransactionStatus(group, query.Ids[i], status)
 	}
-	r.Transactions.LookUpTransactions(query.Ids, query.IncludeAudit, convertAnswer(done, buildResponse))
+	if !query.IncludeAudit {
+		RemoveAudits(transactions)
+	}
+	return &reprisev1.LookupResponse{Transactions: transactions}
 }
 
 func convertTransactionStatus(group int, id string, status replica.TransactionStatus) *reprisev1.Transaction {

@@ -33,16 +33,39 @@ type Original struct {
 // CompareStart returns the conflict between start and original, or nil. The error repeats nothing of original,
 // which the caller may have no right to read.
 func CompareStart(start *enginepb.Start, original Original) *request.Error {
-	const format = "id: %q belongs to a transaction with another %s"
 	switch {
 	case original.Digest != 0:
 		return compareStartDigest(start, original.Digest)
 	case start.Program != original.Program:
-		return request.NewError(conflictCode, format, start.Id, "program")
+		return newStartConflict(start, "program")
 	case !payload.Equal(start.Input, original.Input):
-		return request.NewError(conflictCode, format, start.Id, "input")
+		return newStartConflict(start, "input")
 	}
 	return nil
+}
+
+// ScreenStart returns the conflict that program and digest prove, without the original's input. nil leaves the result
+// open. digest is from GetScreeningDigest, or zero.
+func ScreenStart(start *enginepb.Start, program string, digest uint64) *request.Error {
+	switch {
+	case start.Program != program:
+		return newStartConflict(start, "program")
+	case GetScreeningDigest(start.Input, digest) != 0 && compareStartDigest(start, digest) != nil:
+		return newStartConflict(start, "input")
+	}
+	return nil
+}
+
+// GetScreeningDigest returns digest, or zero if payload.Equal has a rule for input that a digest does not cover.
+func GetScreeningDigest(input []byte, digest uint64) uint64 {
+	if len(input) > 0 && payload.Split(input).Encoding == payload.EncodingProtocol1 {
+		return 0
+	}
+	return digest
+}
+
+func newStartConflict(start *enginepb.Start, field string) *request.Error {
+	return request.NewError(conflictCode, "id: %q belongs to a transaction with another %s", start.Id, field)
 }
 
 // NewExpiredError returns the conflict of a program's start whose original has expired without a digest. A client is

@@ -56,5 +56,5 @@ func compareStartDigest(start *enginepb.Start, originalDigest uint64) *request.E
 			return nil
 		}
 	}
-	return request.NewError(conflictCode, "id: %q belongs to a transaction with another program or input", start.Id)
+	return newStartConflict(start, "program or input")
 }

@@ -22,6 +22,9 @@ const (
 // ErrOverloaded is matched by the error of a call beyond MaxPendingQueryCount.
 var ErrOverloaded = errors.New("history has too many pending queries")
 
+// ErrAbandoned is the error of a query whose caller no longer waits.
+var ErrAbandoned = errors.New("the caller has abandoned the query")
+
 // ErrTooLarge is the error of FindOutcomes for several IDs whose entries exceed limits.MaxLookupBytes.
 var ErrTooLarge = fmt.Errorf("the transactions exceed the limit of %d bytes", limits.MaxLookupBytes)
 
@@ -79,15 +82,19 @@ func (s *Store) Lookup(transactionIDs []string, messageDigests [][16]byte, now i
 // FindOutcomes returns one Entry per ID. It sees every block that was appended before the call.
 // ids must not be modified until done is called.
 func (s *Store) FindOutcomes(ids []string, includeAudit bool, done func([]Entry, error)) {
-	s.FindOutcomesUpTo(ids, includeAudit, limits.MaxLookupBytes, done)
+	s.FindOutcomesUpTo(ids, includeAudit, limits.MaxLookupBytes, nil, done)
 }
 
-// FindOutcomesUpTo is FindOutcomes with maxBytes as the limit for ErrTooLarge.
-func (s *Store) FindOutcomesUpTo(ids []string, includeAudit bool, maxBytes int, done func([]Entry, error)) {
+// FindOutcomesUpTo is FindOutcomes with maxBytes as the limit for ErrTooLarge. It fails with ErrAbandoned once isAbandoned
+// holds, which a job calls and which may be nil.
+func (s *Store) FindOutcomesUpTo(ids []string, includeAudit bool, maxBytes int, isAbandoned func() bool, done func([]Entry, error)) {
 	entries, remainingBytes := make([]Entry, len(ids)), maxBytes
 	start := 0
 	s.startQuery(s.checkComplete(), query{
 		runStep: func(blocks blockView) (bool, error) {
+			if isAbandoned != nil && isAbandoned() {
+				return true, nil
+			}
 			end := min(start+maxIDsPerStep, len(ids))
 			err := blocks.searcher.findOutcomes(blocks, ids[start:end], includeAudit, entries[start:end], &remainingBytes)
 			start = end
@@ -96,6 +103,8 @@ func (s *Store) FindOutcomesUpTo(ids []string, includeAudit bool, maxBytes int, 
 		done: func(err error) {
 			if err == nil && remainingBytes < 0 && len(ids) > 1 {
 				err = ErrTooLarge
+			} else if err == nil && start < len(ids) {
+				err = ErrAbandoned
 			}
 			if err != nil {
 				entries = nil

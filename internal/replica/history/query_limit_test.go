@@ -12,7 +12,7 @@ func TestFindOutcomesStopsAtItsByteLimit(t *testing.T) {
 	r := g.startSyncedReplica(0)
 	findOutcomes := func(idCount, maxBytes int) ([]Entry, error) {
 		return waitForResult(r, func(done func([]Entry, error)) {
-			r.store.FindOutcomesUpTo(slices.Repeat([]string{id}, idCount), true, maxBytes, done)
+			r.store.FindOutcomesUpTo(slices.Repeat([]string{id}, idCount), true, maxBytes, nil, done)
 		})
 	}
 	entries, err := findOutcomes(1, 0) // A single entry has no limit.

@@ -255,6 +255,9 @@ func (c *Coordinator) ReceiveReply(group int, reply *peerpb.ReadReply) {
 	case reply.IsFinal:
 		c.abandonSessions(pending)
 		pending.done(nil, request.NewError(request.InvalidArgument, "keys: %s", reply.Failure))
+	case reply.Failure == overloadFailure: // A retry would add to the load.
+		c.abandonSessions(pending)
+		pending.done(nil, request.NewError(request.Overloaded, "group %d is overloaded: %s", group, reply.Failure))
 	case reply.Failure == ErrNoLeader.Error():
 		c.handleUnreachableLeader(pending, group)
 	case reply.Failure == sessionExpiryFailure && part.isAnswered:

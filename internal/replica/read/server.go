@@ -26,7 +26,8 @@ const (
 	maxSessionAddresses = 1 << 20
 
 	leaderChangeFailure = "the leader has changed"
-	// sessionExpiryFailure is part of the peer protocol, like ErrNoLeader.
+	// These are part of the peer protocol, like ErrNoLeader.
+	overloadFailure      = "too many reads are in progress"
 	sessionExpiryFailure = "the read session has expired"
 )
 
@@ -66,11 +67,12 @@ type Server struct {
 	isClosed bool
 	sessions map[uint64]*readSession
 	// byAge has all sessions, and byClock the sampled ones except exports. Both may also hold closed sessions.
-	byAge, byClock fifo.Queue[*readSession]
-	waiting        *waitingSessions
-	changes        *changeLogs
-	homeClocks     homeClocks
-	addressCount   int
+	byAge, byClock               fifo.Queue[*readSession]
+	waiting                      *waitingSessions
+	changes                      *changeLogs
+	homeClocks                   homeClocks
+	addressCount                 int
+	smallSessions, largeSessions samplingQueue
 	// exports outlive their sessions.
 	exports []*valueExport
 	// shardMap is that of the state after the last HandleApplied.
@@ -111,11 +113,14 @@ type readSession struct {
 
 // NewServer returns a Server without sessions.
 func NewServer(config ServerConfig) *Server {
-	return &Server{
+	s := &Server{
 		config: config, shardMap: config.State.GetShardMap(), sessions: map[uint64]*readSession{},
 		waiting: newWaitingSessions(config.State), changes: newChangeLogs(),
 		homeClocks: homeClocks{loop: config.Loop, peers: config.Peers},
 	}
+	s.smallSessions = samplingQueue{loop: config.Loop, sample: s.loadValues}
+	s.largeSessions = s.smallSessions
+	return s
 }
 
 func (s *Server) sendReply(to platform.NodeID, reply *peerpb.ReadReply) {
@@ -140,8 +145,8 @@ func (s *Server) answerSession(session *readSession, reply *peerpb.ReadReply) {
 func (s *Server) ReceiveRequest(from platform.NodeID, request *peerpb.ReadRequest) {
 	session := s.sessions[request.Id]
 	switch isOpening := len(request.Addresses) > 0; {
-	case isOpening && session == nil && s.addressCount >= maxSessionAddresses:
-		s.sendReply(from, &peerpb.ReadReply{Id: request.Id, Failure: "too many reads are in progress"})
+	case isOpening && session == nil && s.isFull(len(request.Addresses)):
+		s.sendReply(from, &peerpb.ReadReply{Id: request.Id, Failure: overloadFailure})
 	case isOpening && session == nil:
 		s.openSession(&readSession{
 			id: request.Id, coordinator: from, addresses: request.Addresses, isOnlyGroup: request.IsOnlyGroup,
@@ -160,6 +165,11 @@ func (s *Server) ReceiveRequest(from platform.NodeID, request *peerpb.ReadReques
 	case session.phase == readSampled:
 		s.beginCompletion(session, request.Timestamp)
 	}
+}
+
+// isFull reports whether a new session is refused. Large ones leave half of the capacity to small ones.
+func (s *Server) isFull(addressCount int) bool {
+	return s.addressCount >= maxSessionAddresses || addressCount > MaxSmallReadAddresses && s.addressCount >= maxSessionAddresses/2
 }
 
 func (s *Server) beginCompletion(session *readSession, timestamp int64) {
@@ -190,7 +200,11 @@ func (s *Server) openSession(session *readSession) {
 			s.failSession(session, "the leader cannot reach a majority")
 			return
 		}
-		s.loadValues(session)
+		if len(session.addresses) <= MaxSmallReadAddresses {
+			s.smallSessions.addSession(session)
+		} else {
+			s.largeSessions.addSession(session)
+		}
 	})
 }
 

@@ -85,7 +85,7 @@ func (c *Cluster) checkHistory(node *Node, ids []string) {
 			reply(false, errNoReply)
 			return
 		}
-		node.history.FindOutcomesUpTo(ids, true, math.MaxInt, func(entries []history.Entry, err error) {
+		node.history.FindOutcomesUpTo(ids, true, math.MaxInt, nil, func(entries []history.Entry, err error) {
 			if err != nil {
 				reply(false, errNoReply)
 				return

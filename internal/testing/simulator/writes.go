@@ -136,7 +136,7 @@ func (c *Cluster) SubmitAt(
 	submit := func(r *replica.Replica, reply func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
 		checkReply := c.Checker.BeginSubmit(message)
 		batch := rpc.FromSubmitRequest(message)
-		replicaapi.PrepareWrites(batch, r.Writes.GetRefusals())(r, func(results []request.WriteResult, err *reprisev1.Error) {
+		replicaapi.PrepareWrites(batch, r.Writes.GetRefusals(), nil)(r, func(results []request.WriteResult, err *reprisev1.Error) {
 			var response *reprisev1.SubmitResponse
 			if err == nil {
 				response = rpc.ToSubmitResponse(batch, results)

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -96,6 +95,7 @@ type Controller struct {
 	loadingChildCount            int
 	aborts                       abortWaiters
 	shards                       shardTracker
+	comparisons                  comparisons
 	// transactionLookups and messageLookups wait for the next call of FlushLookups.
 	transactionLookups, messageLookups []*write
 	// batches has one element for each unapplied entry with writes, in the order of the log. lastBatch is the newest.
@@ -212,7 +212,7 @@ func (a *Controller) beginMessage(w *write) {
 // handleDuplicateMessage compares w with the message that has taken its ID, and completes one check of w.
 func (a *Controller) handleDuplicateMessage(w *write, original *originalWrite) {
 	w.isDuplicate, w.original = true, original
-	w.conflict = deduplication.CompareMessage(w.message, w.contentDigest, original.contentDigest)
+	a.compareMessage(w, original.contentDigest)
 	a.completeCheck(w)
 }
 
@@ -353,6 +353,10 @@ func (a *Controller) finishWrite(w *write) {
 	if len(w.successors) > 0 {
 		a.admitSuccessors(w)
 	}
+	if w.loadsOriginal {
+		w.original = nil
+		a.comparisons.loadedCount--
+	}
 }
 
 func freeID[ID comparable](owners *flatmap.Map[ID, write], id ID, w *write) {
@@ -391,8 +395,8 @@ func (a *Controller) completeRequestPart(r *Request) {
 func (a *Controller) admitSuccessors(w *write) {
 	original := w.original
 	if w.isProposed && w.checkSequence == 0 {
-		start := deduplication.Original{Program: w.start.GetProgram(), Input: w.start.GetInput()}
-		original = &originalWrite{start: start, contentDigest: w.contentDigest}
+		original = newOriginalStart(w.start.GetProgram(), w.start.GetInput(), w.start.GetStartDigest())
+		original.contentDigest = w.contentDigest
 	}
 	for i, successor := range w.successors {
 		// The audit of w has confirmed original, so a further conflict needs no entry of its own.
@@ -428,6 +432,6 @@ func (a *Controller) FailRequests() {
 // migrate to a rebuild first, which must accept what was acknowledged.
 func (a *Controller) pinPayload(w *write) {
 	if a.State.GetDeployment(a.State.FindRoute(w.queue.kind, w.source.Name)).ProtocolVersion == 1 {
-		w.message.Content.Payload = payload.PinToProtocol1(w.message.Content.Payload)
+		w.message.Content.Payload = w.pinnedPayload
 	}
 }

@@ -120,7 +120,7 @@ func submitWrites(state *engine.State, overload OverloadStatus, writes []request
 	f.scheduler = scheduler.New(0, 100)
 	f.admission = New(Config{
 		Scheduler: f.scheduler, MaxBacklog: 100, Refusals: new(atomic.Pointer[Refusals]),
-		Term: term.New(loop), State: new(copier.GetSummary()), Link: newDirectLink(copier),
+		Loop: inlineLoop{loop}, Term: term.New(loop), State: new(copier.GetSummary()), Link: newDirectLink(copier),
 		History: &f.history, Tasks: tasks,
 		Proposals: f.proposals, Steps: &f.predictor,
 		GetTime: func() int64 { return 0 }, PredictBacklogAllowance: func() int { return 0 },
@@ -138,6 +138,7 @@ func submitWrites(state *engine.State, overload OverloadStatus, writes []request
 func (f *admissionFixture) completeChecks(receipt history.Receipt, lookupErr error, rejection string) {
 	f.executor.answerTasks([]*programpb.TaskResult{{Rejection: rejection}}, nil)
 	f.history.answerLookup(nil, []history.Receipt{receipt}, lookupErr)
+	f.admission.FlushLookups()
 }
 
 func TestMessageIsProposedOnceAndAcknowledgedWithItsEntry(t *testing.T) {
@@ -211,8 +212,8 @@ func repeatExpiredStart(program string, startDigest uint64) request.WriteResult 
 	state.AttachData(emptyData{})
 	f := submitWrites(state, OverloadStatus{}, []request.Write{{Kind: request.Start, ID: "t", Name: program}})
 	w := f.admission.starts.Get(maphash.String(idHashSeed, "t"), "t")
-	f.admission.Loop = inlineLoop{f.admission.Loop}
 	f.admission.compareWithOutcome(w, history.Entry{Outcome: &historypb.Outcome{Id: "t", Timestamp: 1, StartDigest: startDigest}})
+	f.admission.FlushLookups()
 	return f.results[0]
 }
 

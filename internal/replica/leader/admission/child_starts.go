@@ -100,11 +100,11 @@ func (a *Controller) loadChildStarts() {
 // checkReservation handles a start whose ID another transaction may have reserved. An identical check shares the
 // reservation. A different one conflicts instead of waiting, because two parents could wait for each other. Any other
 // start is retried, because its answer depends on the parent's outcome.
-func (a *Controller) checkReservation(w *write, reservation *enginepb.IDReservation) {
+func (a *Controller) checkReservation(w *write, reservation *originalWrite) {
 	switch {
 	case reservation == nil || w.hasReservation:
 	case w.checkSequence != 0:
-		a.compareStart(w, deduplication.Original{Program: reservation.Program, Input: reservation.Input})
+		a.compareStart(w, reservation)
 	default:
 		w.refusal = NewReservedIDError(w.start.Id)
 	}

@@ -2,7 +2,7 @@
 //
 //  1. Ownership and load check
 //  2. Deduplication against the writes in flight, and the wait for the scheduler; see queues.go
-//  3. Look-up in the state and the history; see lookups.go
+//  3. Look-up in the state and the history; see lookups.go, and comparisons.go for a known ID
 //  4. Validation by a worker
 //  5. Prediction of the receiver's next step
 //  6. Proposal

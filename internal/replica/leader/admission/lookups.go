@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -17,6 +16,9 @@ import (
 
 // This file has stage 3 of admission.go. A look-up has two answers: one from the state, which lets the tasks of the
 // messages start, and a later one from the history, which completes the write's check.
+
+// maxLookupRowBytes is the size of the transactions after which a look-up leaves the remaining IDs to the next one.
+const maxLookupRowBytes = 4 << 20
 
 // lookupBatch holds the writes of one look-up.
 type lookupBatch struct {
@@ -36,6 +38,7 @@ type recipientLookup struct {
 // lookupQuery is what the state stage reads of a lookupBatch. Each list is parallel to one of the batch's.
 type lookupQuery struct {
 	ids                []string
+	maxOriginalBytes   []int
 	messages           []*enginepb.Message
 	digests            []messageDigest
 	recipients         []recipientLookup
@@ -43,7 +46,7 @@ type lookupQuery struct {
 	backlogAllowance   int
 }
 
-// stateAnswer has the lists of a lookupQuery. messageUsages is nil unless the query needs it.
+// stateAnswer has the lists of a lookupQuery. usages may cover only the first IDs. messageUsages is nil unless the query needs it.
 type stateAnswer struct {
 	usages        []idUsage
 	receivers     []stateview.Receiver
@@ -53,14 +56,14 @@ type stateAnswer struct {
 }
 
 // idUsage is the open transaction that has an ID, or else its reservation. Both may be nil.
-type idUsage struct {
-	original    *originalWrite
-	reservation *enginepb.IDReservation
-}
+type idUsage struct{ original, reservation *originalWrite }
 
-// FlushLookups looks up the IDs of the writes that were admitted since the last call, in one query.
+// FlushLookups looks up the IDs of the writes that were admitted since the last call, in one query. It also starts
+// the next comparisons.
 func (a *Controller) FlushLookups() {
 	a.loadChildStarts()
+	a.loadOriginals()
+	a.startComparisons()
 	if len(a.transactionLookups)+len(a.messageLookups) == 0 {
 		return
 	}
@@ -74,6 +77,7 @@ func (a *Controller) FlushLookups() {
 		now := min(state.GetTime(), state.GetReceiptTimeLimit())
 		answer := query.readState(copier)
 		link.PostToScheduling(func() { a.handleStateAnswer(batch, answer) })
+		query.ids = query.ids[:len(answer.usages)]
 		for _, recipient := range answer.absentRecipients {
 			query.ids = append(query.ids, recipient.id)
 		}
@@ -87,6 +91,10 @@ func (b *lookupBatch) newQuery(backlogAllowance int) *lookupQuery {
 	query := &lookupQuery{
 		ids: listTransactionIDs(b.transactions), backlogAllowance: backlogAllowance,
 		messages: make([]*enginepb.Message, len(b.messages)), digests: make([]messageDigest, len(b.messages)),
+	}
+	query.maxOriginalBytes = make([]int, len(b.transactions))
+	for i, w := range b.transactions {
+		query.maxOriginalBytes[i] = w.getMaxOriginalBytes()
 	}
 	for i, w := range b.messages {
 		query.messages[i], query.digests[i] = w.message, w.digest
@@ -110,13 +118,14 @@ func listTransactionIDs(writes []*write) []string {
 func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
 	state := copier.GetState()
 	answer := &stateAnswer{
-		usages: make([]idUsage, len(q.ids)), receivers: copier.PredictReceivers(q.messages, q.backlogAllowance),
+		usages: make([]idUsage, 0, len(q.ids)), receivers: copier.PredictReceivers(q.messages, q.backlogAllowance),
 	}
-	for i, id := range q.ids {
+	for i, rowBytes := 0, 0; i < len(q.ids) && rowBytes < maxLookupRowBytes; i++ {
 		if i%engine.PrefetchBatchSize == 0 {
 			state.PrefetchIDs(q.ids[i:min(len(q.ids), i+engine.PrefetchBatchSize)])
 		}
-		answer.usages[i] = findIDUsage(copier, id)
+		usage, byteCount := findIDUsage(copier, q.ids[i], q.maxOriginalBytes[i])
+		answer.usages, rowBytes = append(answer.usages, usage), rowBytes+byteCount
 	}
 	for _, recipient := range q.recipients {
 		if number, isOpen := state.FindTransactionNumber(recipient.id); !isOpen {
@@ -135,24 +144,34 @@ func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
 	return answer
 }
 
-func findIDUsage(copier *stateview.Copier, id string) idUsage {
-	number, isOpen := copier.GetState().FindTransactionNumber(id)
+func findIDUsage(copier *stateview.Copier, id string, maxInputBytes int) (usage idUsage, rowBytes int) {
+	state := copier.GetState()
+	number, isOpen := state.FindTransactionNumber(id)
 	if !isOpen {
-		return idUsage{reservation: copier.GetState().FindIDReservation(id)}
+		reservation := state.FindIDReservation(id)
+		if reservation != nil {
+			usage.reservation = copyOriginalStart(reservation.Program, reservation.Input, 0, maxInputBytes)
+		}
+		return usage, len(reservation.GetInput())
 	}
+	digest := state.FindTransaction(number).StartDigest
 	t, _ := copier.GetReader().FindTransaction(number)
 	if t.ID != id {
 		panic(fmt.Sprintf("leader: the open ID %q has the number %d, which belongs to the ID %q", id, number, t.ID))
 	}
-	start := deduplication.Original{Program: strings.Clone(t.Program), Input: slices.Clone(t.Input)}
-	if state := copier.GetState(); state.HasContinued(number) {
-		start.Digest = state.FindTransaction(number).StartDigest
+	if digest != 0 && state.HasContinued(number) {
+		usage.original = &originalWrite{start: deduplication.Original{Digest: digest}}
+	} else {
+		usage.original = copyOriginalStart(t.Program, t.Input, digest, maxInputBytes)
 	}
-	return idUsage{original: &originalWrite{start: start}}
+	usage.original.rowBytes = t.GetByteCount()
+	return usage, t.GetByteCount()
 }
 
 func (a *Controller) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) {
 	batch.usages, batch.absentRecipients = answer.usages, answer.absentRecipients
+	a.transactionLookups = append(a.transactionLookups, batch.transactions[len(answer.usages):]...)
+	batch.transactions = batch.transactions[:len(answer.usages)]
 	for _, recipient := range answer.endingRecipients {
 		batch.messages[recipient.messageIndex].hasEndedRecipient = true
 	}
@@ -258,14 +277,12 @@ func (a *Controller) compareWithOutcome(w *write, entry history.Entry) {
 	switch {
 	case entry.Outcome == nil:
 		panic(fmt.Sprintf("leader: the history has the ID %q, but no outcome for it", w.getTransactionID()))
-	case w.start != nil:
-		start := deduplication.Original{Program: entry.Audit.GetProgram(), Input: entry.Audit.GetInput()}
-		if entry.Audit == nil || engine.FindStageStart(entry.Audit.Record) != nil {
-			start.Digest = entry.Outcome.StartDigest
-		}
-		a.handleDuplicateStart(w, &originalWrite{start: start, isExpired: entry.Audit == nil})
-	default:
+	case w.start == nil:
 		a.handleLateCancellation(w, entry.Outcome.ErrorCode)
+	case entry.Audit == nil || entry.Outcome.StartDigest != 0 && engine.FindStageStart(entry.Audit.Record) != nil:
+		a.handleDuplicateStart(w, &originalWrite{start: deduplication.Original{Digest: entry.Outcome.StartDigest}, isExpired: entry.Audit == nil})
+	default:
+		a.handleDuplicateStart(w, copyOriginalStart(entry.Audit.Program, entry.Audit.Input, entry.Outcome.StartDigest, w.getMaxOriginalBytes()))
 	}
 }
 

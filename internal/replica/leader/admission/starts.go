@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"bytes"
-
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -66,7 +64,7 @@ func (a *Controller) beginStart(w *write) {
 // hashChildStart adds a check that computes the digest off the loop, as NewRequest does for a client's start.
 func (a *Controller) hashChildStart(w *write) {
 	w.checkCount++
-	a.Loop.Submit(platform.QueueQuery, func() func() {
+	a.Loop.Submit(platform.QueueDigest, func() func() {
 		digest := deduplication.HashStart(w.start.Program, w.start.Input)
 		return func() {
 			w.start.StartDigest = digest
@@ -81,33 +79,13 @@ func (a *Controller) hashChildStart(w *write) {
 func (a *Controller) handleDuplicateStart(w *write, original *originalWrite) {
 	w.isDuplicate, w.original = true, original
 	if !original.isExpired || original.start.Digest != 0 {
-		a.compareStart(w, original.start)
+		a.compareStart(w, original)
 	} else if w.checkSequence != 0 {
 		w.conflict = deduplication.NewExpiredError(w.start.Id)
 	} else {
 		w.conflict = deduplication.NewAlreadyUsedError(w.start.Id)
 	}
 	a.completeCheck(w)
-}
-
-// compareStart adds a check that sets w.conflict if the starts differ. It runs off the loop, because a small
-// request can name many transactions with large inputs.
-func (a *Controller) compareStart(w *write, known deduplication.Original) {
-	if known.Digest == 0 && w.start.Program == known.Program && bytes.Equal(w.start.Input, known.Input) {
-		return
-	}
-	w.checkCount++
-	a.Loop.Submit(platform.QueueQuery, func() func() {
-		conflict := deduplication.CompareStart(w.start, known)
-		return func() {
-			if conflict != nil {
-				w.conflict = conflict
-			}
-			if !a.Term.HasEnded() {
-				a.completeCheck(w)
-			}
-		}
-	})
 }
 
 func (a *Controller) executeFirstStep(w *write) {
@@ -233,22 +211,6 @@ func (a *Controller) queueStart(w *write) {
 		step.StartPosition = uint32(len(entry.Starts))
 		entry.Steps = append(entry.Steps, step)
 	}
-}
-
-// auditConflict keeps a damaged input from turning a retry into a conflict, which is final. It waits until a peer has
-// confirmed a hash that covers the original, and then compares w again, because the damaged copy may have gone by then.
-func (a *Controller) auditConflict(w *write) {
-	w.isAudited, w.checkCount = true, 1
-	repeatLookup := func() {
-		w.conflict = nil
-		a.transactionLookups = append(a.transactionLookups, w)
-	}
-	entry := a.Proposals.ReserveEntryWithCallback(w.byteCount+len(w.original.start.Input), func(isApplied bool) {
-		if isApplied {
-			a.Outputs.RunIfConfirmed(repeatLookup)
-		}
-	})
-	entry.AuditedIds = append(entry.AuditedIds, w.start.Id)
 }
 
 // HasStart reports whether an admitted start that is not yet applied satisfies matches.

@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"hash/maphash"
+	"math"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -29,6 +33,10 @@ type Request struct {
 	// unfinishedCount counts the unfinished writes, plus one while they are being admitted.
 	unfinishedCount int
 	done            func([]request.WriteResult)
+	comparisons     comparisonQueue
+	audits          conflictAudits
+	// IsAbandoned, unless nil, reports whether the caller has stopped waiting for the results.
+	IsAbandoned func() bool
 }
 
 // write is a start, a message or a cancellation in flight into the log.
@@ -60,6 +68,8 @@ type write struct {
 	digest            messageDigest
 	contentDigest     uint64
 	hasEndedRecipient bool
+	// pinnedPayload is the result of payload.PinToProtocol1.
+	pinnedPayload []byte
 	// receiverBytes is the size of the rows of the probable receivers.
 	receiverBytes int
 	// prediction is the last of the runs that rest on the message, or nil.
@@ -79,6 +89,9 @@ type write struct {
 	// needsAudit is set while a conflict would rest on a copy of the original that no peer has confirmed, unless
 	// isAudited is set too.
 	needsAudit, isAudited bool
+	// needsOriginal is set once a digest has left the comparison open, and loadsOriginal once the look-ups of the write copy
+	// the original's input, whatever its size.
+	needsOriginal, loadsOriginal bool
 	// hasReservation is set for a scheduled start whose own parent has reserved the ID.
 	hasReservation bool
 	// byteCount is the size at admission.
@@ -102,8 +115,41 @@ type originalWrite struct {
 	// If isExpired is set, start has only Digest. That is zero for a transaction that ended before format version 4.
 	start     deduplication.Original
 	isExpired bool
+	// omittedBytes is the size of the input if start lacks it. inputDigest is for deduplication.ScreenStart.
+	omittedBytes int
+	inputDigest  uint64
+	// rowBytes is what an audit of the original loads.
+	rowBytes int
 	// contentDigest belongs to a message.
 	contentDigest uint64
+}
+
+// newOriginalStart aliases its arguments. digest is the result of deduplication.HashStart, or zero.
+func newOriginalStart(program string, input []byte, digest uint64) *originalWrite {
+	start := deduplication.Original{Program: program, Input: input}
+	return &originalWrite{start: start, inputDigest: deduplication.GetScreeningDigest(input, digest), rowBytes: len(input)}
+}
+
+// copyOriginalStart is newOriginalStart with copies. It omits an input above maxInputBytes.
+func copyOriginalStart(program string, input []byte, digest uint64, maxInputBytes int) *originalWrite {
+	original := newOriginalStart(strings.Clone(program), input, digest)
+	if len(input) > maxInputBytes {
+		original.omittedBytes, input = len(input), nil
+	}
+	original.start.Input = slices.Clone(input)
+	return original
+}
+
+// getMaxOriginalBytes returns the size of the largest input of an original that the write pays for.
+func (w *write) getMaxOriginalBytes() int {
+	if w.loadsOriginal {
+		return math.MaxInt
+	}
+	return 2*len(w.start.GetInput()) + 256
+}
+
+func (w *write) isAbandoned() bool {
+	return w.request != nil && w.request.IsAbandoned != nil && w.request.IsAbandoned()
 }
 
 // NewRequest prepares validated writes for Submit. It may run on any goroutine, which keeps the encoding and the
@@ -141,7 +187,7 @@ func NewRequest(writes []request.Write, refusals *Refusals) *Request {
 			messages[0].Content = &contents[0]
 			w.message, messages, contents = &messages[0], messages[1:], contents[1:]
 			commands.FillMessage(w.message, &w.digest, source)
-			w.contentDigest = w.message.ContentDigest
+			w.contentDigest, w.pinnedPayload = w.message.ContentDigest, payload.PinToProtocol1(w.message.Content.Payload)
 		case request.Cancellation, request.Termination:
 			w.cancelledID = source.ID
 		}

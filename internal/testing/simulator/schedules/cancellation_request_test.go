@@ -119,7 +119,7 @@ func (s *scenario) cancelWithoutTimeout(id string) *attempt {
 	leader.Post(0, func() {
 		message := &reprisev1.SubmitRequest{Cancellations: []*reprisev1.CancelRequest{{Id: id}}}
 		checkReply, batch := s.Checker.BeginSubmit(message), rpc.FromSubmitRequest(message)
-		replicaapi.PrepareWrites(batch, nil)(leader.GetReplica(), func(results []request.WriteResult, err *reprisev1.Error) {
+		replicaapi.PrepareWrites(batch, nil, nil)(leader.GetReplica(), func(results []request.WriteResult, err *reprisev1.Error) {
 			s.require(err == nil, "the cancellation of %s fails with {%v}", id, err)
 			response := rpc.ToSubmitResponse(batch, results)
 			checkReply(response, nil)

@@ -76,7 +76,7 @@ func TestCheckpointIsNotOfferedIfItsDamageEndsWithTheCut(t *testing.T) {
 		leader.Post(0, func() {
 			cancellation := &reprisev1.SubmitRequest{Cancellations: []*reprisev1.CancelRequest{{Id: id}}}
 			s.Checker.BeginSubmit(cancellation)
-			submit := replicaapi.PrepareWrites(rpc.FromSubmitRequest(cancellation), nil)
+			submit := replicaapi.PrepareWrites(rpc.FromSubmitRequest(cancellation), nil, nil)
 			submit(leader.GetReplica(), func([]request.WriteResult, *reprisev1.Error) {})
 			leader.GetStages()[platform.StageScheduling].PostTo(platform.StageState, func() {
 				replicaapi.BeginBackup(leader.GetReplica(), backup.Epoch, func(*reprisev1.BackupCut, *reprisev1.Error) {})

@@ -8,19 +8,17 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/gendry-freight/reprise/api/reprisev1"
 )
 
 func TestAbandonedLookupsDoNotAccumulate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pendingIDs, answers := semaphore.NewWeighted(maxPendingLookupIDs), make(chan struct{})
+		pendingIDs, answers := newQueryLimiter(maxPendingLookupIDs), make(chan struct{})
 		var startedCount atomic.Int64
 		lookUp := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			_, err := limitLookup(ctx, pendingIDs, maxPendingLookupIDs/4, func() (*reprisev1.LookupResponse, error) {
+			_, err := limitQuery(ctx, pendingIDs, maxPendingLookupIDs/4, func(func()) (*reprisev1.LookupResponse, error) {
 				startedCount.Add(1)
 				<-answers
 				return &reprisev1.LookupResponse{}, nil
