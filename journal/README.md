@@ -333,6 +333,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Diagnostics reached tokens without the scope inspect](diagnostics-in-follow-ups.md)
 - [A distant leader never sent a fetch](distant-leader.md)
 - [Duplicates still filled a link below 8 Mbit/s](duplicates-on-slow-links.md)
+- [Executables of earlier SDKs aborted after a payment, and took a job as the price 0](earlier-sdk-aborts-after-payment.md)
 - [Map.Set erased undeclared fields](erased-undeclared-fields.md)
 - [An excluded follower could confirm a failed step](excluded-follower-confirms-failure.md)
 - [An exclusion outlived its deployment](exclusion-outlives-deployment.md)

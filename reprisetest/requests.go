@@ -97,9 +97,9 @@ func (r UnresolvedRequest) applyResolution(resolution *enginepb.FetchResolution)
 	c.runUntilIdle()
 }
 
-// checkReply returns the result of engine.FindReplyFault for check.
+// checkReply returns the result of check.FindFault.
 func (c *Cluster) checkReply(check engine.ReplyCheck) string {
-	return engine.FindReplyFault(c.runtimes[check.Deployment-1].Execute(check.Task))
+	return check.FindFault(c.runtimes[check.Deployment-1].Execute(check.Task))
 }
 
 func (c *Cluster) checkResolutions(statuses []engine.ResolutionStatus) {

@@ -9,8 +9,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// InexactReplyPrefix precedes the recorded body of a reply in which encoding/json would replace a character. It makes
-// the body undecodable for an SDK that does not call CheckReply.
+// InexactReplyPrefix precedes the recorded body of a reply in which encoding/json would replace a character, or in which
+// a node has found another fault. It makes the body undecodable for an SDK that does not call CheckReply.
 const InexactReplyPrefix = "(inexact text)"
 
 // infoInexactText is not a value of CBOR. It marks an item of majorText in which a character has been replaced.

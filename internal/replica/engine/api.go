@@ -174,9 +174,6 @@ func HasDeadline(t *enginepb.Transaction) bool { return catalog.HasDeadline(t) }
 // IsUnusableReply is [home.IsUnusableReply].
 func IsUnusableReply(choice *programpb.Choice) bool { return home.IsUnusableReply(choice) }
 
-// FindReplyFault is [home.FindReplyFault].
-func FindReplyFault(result *programpb.TaskResult) string { return home.FindReplyFault(result) }
-
 // VisitTransactions is [home.VisitTransactions].
 func VisitTransactions(transactions []*home.Transaction) iter.Seq2[int, *home.Transaction] {
 	return home.VisitTransactions(transactions)

@@ -318,6 +318,16 @@ func (s *State) GetIdempotencyKey(t *home.Transaction, pending *enginepb.Pending
 	return s.home.GetIdempotencyKey(t, pending)
 }
 
+// PredatesAllowAbort is [catalog.State.PredatesAllowAbort].
+func (s *State) PredatesAllowAbort(deployment uint32) bool {
+	return s.catalog.PredatesAllowAbort(deployment)
+}
+
+// HoldsUnusableReply is [home.State.HoldsUnusableReply].
+func (s *State) HoldsUnusableReply(t *Transaction, pending *enginepb.PendingOperation) bool {
+	return s.home.HoldsUnusableReply(t, pending)
+}
+
 // NewReplyCheck is [home.State.NewReplyCheck].
 func (s *State) NewReplyCheck(number uint64, operation uint32, httpStatus int, body []byte) home.ReplyCheck {
 	return s.home.NewReplyCheck(number, operation, httpStatus, body)

@@ -35,12 +35,12 @@ func viewTransaction(t *engine.Transaction) Transaction {
 	return view
 }
 
-func viewFetch(t *engine.Transaction, operation *enginepb.PendingOperation) Fetch {
+func (r Reader) viewFetch(t *engine.Transaction, operation *enginepb.PendingOperation) Fetch {
 	state := operation.Fetch
 	return Fetch{
 		Transaction: viewTransaction(t), Endpoint: operation.Endpoint, Body: operation.Body, Digest: operation.Digest,
 		Operation: operation.Id, FetchID: operation.FetchId, KeyID: engine.GetKeyID(operation), IsClaimed: operation.Claimed,
-		HoldsUnusableReply: t.HoldsUnusableReply(operation), Deadline: t.GetDeadline(),
+		HoldsUnusableReply: r.state.HoldsUnusableReply(t, operation), Deadline: t.GetDeadline(),
 		IsReadOnly: state.IsReadOnly, MayBeProcessed: state.MayBeProcessed, HasFailed: state.HasFailed,
 		WasIdempotent: state.WasIdempotent, IsHeld: state.Hold != nil, IsHeldByRestore: state.Hold.GetIsFromRestore(),
 		ClaimCount: state.ClaimCount, Claimant: state.Claimant, FirstSendTime: state.FirstSendTime, RetryTime: state.RetryTime,
@@ -76,7 +76,7 @@ func (r Reader) GetCancellation(id string, status engine.CancelStatus) Cancellat
 func (r Reader) FindFetch(key FetchKey) (view Fetch, isPending bool) {
 	if t := r.state.FindTransaction(key.Transaction); t != nil {
 		if operation := t.FindPending(key.Operation); operation != nil && engine.IsFetch(operation) {
-			return viewFetch(t, operation), true
+			return r.viewFetch(t, operation), true
 		}
 	}
 	return Fetch{}, false
@@ -87,7 +87,7 @@ func (r Reader) visitPendingFetches(number uint64, visit func(Fetch)) {
 	t := r.state.FindTransaction(number)
 	for _, operation := range t.Pending {
 		if engine.IsFetch(operation) {
-			visit(viewFetch(t, operation))
+			visit(r.viewFetch(t, operation))
 		}
 	}
 }
@@ -144,7 +144,7 @@ func (Reader) visitRunnable(result *engine.Result, visit func(Transaction)) {
 func (r Reader) visitNewFetches(result *engine.Result, visit func(Fetch)) {
 	for _, fetch := range engine.VisitFetches(result.Fetches) {
 		if fetch.Transaction.FindPending(fetch.Operation.Id) == fetch.Operation {
-			visit(viewFetch(fetch.Transaction, fetch.Operation))
+			visit(r.viewFetch(fetch.Transaction, fetch.Operation))
 		}
 	}
 }

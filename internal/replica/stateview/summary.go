@@ -54,6 +54,7 @@ type Deployment struct {
 	Number, ProtocolVersion uint32
 	IsPaused                bool
 	ChecksUsedMembers       bool
+	PredatesAllowAbort      bool
 }
 
 type route struct {
@@ -118,7 +119,7 @@ func (s *Summary) copyDeployments(state *engine.State) {
 		s.deployments = append(s.deployments, Deployment{
 			Digest: bytes.Clone(deployment.Digest), Number: deployment.Number,
 			ProtocolVersion: deployment.Manifest.ProtocolVersion, IsPaused: state.IsPaused(deployment.Number),
-			ChecksUsedMembers: deployment.Manifest.ChecksUsedMembers,
+			ChecksUsedMembers: deployment.Manifest.ChecksUsedMembers, PredatesAllowAbort: state.PredatesAllowAbort(deployment.Number),
 		})
 		addRoutes(programpb.TaskKind_TASK_KIND_STEP, deployment.Manifest.Programs)
 		addRoutes(programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE, deployment.Manifest.Channels)

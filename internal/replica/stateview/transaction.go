@@ -86,7 +86,7 @@ type Fetch struct {
 	KeyReplacementCount    uint32
 	Operation              uint32
 	IsClaimed              bool
-	// HoldsUnusableReply is that of the engine.Transaction.
+	// HoldsUnusableReply is that of the engine.State.
 	HoldsUnusableReply bool
 	// Deadline is the transaction's.
 	Deadline int64

@@ -24,9 +24,11 @@ import (
 //     failure holds it, and its default deadline does not abort it.
 //  3. Any other deadline that follows such a request begins a cancellation, so the program commits if it returns.
 //
+// An SDK that predates AllowAbort gets rule 2 too, except that Cancel aborts, because its programs cannot permit that.
+//
 // The program's own errors, a replay mismatch and Terminate always abort. ListSentRequests reports the requests.
 
-// AllowsAbort reports whether the program accepts an abort after a request with effects. It has then called AllowAbort
+// AllowsAbort reports whether Cancel may abort t after a request with effects. The program has then called AllowAbort
 // or StartOnAbort, or its SDK predates both.
 func (t *Transaction) AllowsAbort() bool { return !t.ForbidsAbort || t.FollowUp != nil }
 
@@ -37,17 +39,24 @@ func (t *Transaction) IsProtected() bool {
 	}))
 }
 
+// forbidsAutomaticAbort is true unless the program has called AllowAbort or StartOnAbort. It requires that t has issued a fetch.
+func (s *State) forbidsAutomaticAbort(t *Transaction) bool {
+	return !t.AllowsAbort() || t.FollowUp == nil && s.catalog.PredatesAllowAbort(t.Deployment)
+}
+
 // mustHoldOnFailure reports whether rule 1 or 2 forbids an automatic abort of t.
-func (t *Transaction) mustHoldOnFailure() bool { return t.IsProtected() || t.HasUnresolvedRequest() }
+func (s *State) mustHoldOnFailure(t *Transaction) bool {
+	return t.HasUnresolvedRequest() || len(t.SentRequests) > 0 && s.forbidsAutomaticAbort(t)
+}
 
 // isBoundByDeadline reports whether t has missed a deadline that aborts it where it would wait.
-func (t *Transaction) isBoundByDeadline() bool {
-	return t.MissedDeadline != 0 && !t.isQuarantined() && (!t.HasDefaultDeadline || t.AllowsAbort() || !t.mustHoldOnFailure())
+func (s *State) isBoundByDeadline(t *Transaction) bool {
+	return t.MissedDeadline != 0 && !t.isQuarantined() && (!t.HasDefaultDeadline || !s.forbidsAutomaticAbort(t) || !s.mustHoldOnFailure(t))
 }
 
 // permitsClaim is false for a request that would begin to take effect after the deadline.
-func (t *Transaction) permitsClaim(pending *enginepb.PendingOperation) bool {
-	return !t.isQuarantined() && (IsUnresolved(pending) || !t.isBoundByDeadline())
+func (s *State) permitsClaim(t *Transaction, pending *enginepb.PendingOperation) bool {
+	return !t.isQuarantined() && (IsUnresolved(pending) || !s.isBoundByDeadline(t))
 }
 
 // passDeadline is called when the deadline of t has passed. If t stays open, it gets a new deadline, because scans and
@@ -70,7 +79,7 @@ func (s *State) passDeadline(t *Transaction) {
 }
 
 func (s *State) enforceMissedDeadline(t *Transaction) {
-	if t.Phase != phaseFinished && t.isBoundByDeadline() {
+	if t.Phase != phaseFinished && s.isBoundByDeadline(t) {
 		s.beginCancellation(t)
 	}
 }
@@ -109,7 +118,7 @@ func (s *State) reviewTransaction(t *Transaction) {
 	if t.Cancellation != nil {
 		s.decideCancellation(t)
 	}
-	if cause := t.Ending.GetHoldCause(); t.IsHeld() && cause != nil && !t.mustHoldOnFailure() {
+	if cause := t.Ending.GetHoldCause(); t.IsHeld() && cause != nil && !s.mustHoldOnFailure(t) {
 		s.abortTransaction(t, cause.Code, cause.Message)
 	}
 }

@@ -202,7 +202,7 @@ func (s *State) admitStep(t *Transaction, step *progress.Step) bool {
 	s.scheduleReview(t)
 	c := t.Cancellation
 	c.HasWork, c.IsRequested = false, c.IsRequested && !step.CancellationDisabled
-	if !c.IsRequested && !t.isBoundByDeadline() {
+	if !c.IsRequested && !s.isBoundByDeadline(t) {
 		s.deleteCancellation(t)
 		return true
 	}
@@ -254,7 +254,7 @@ func (s *State) decideCancellation(t *Transaction) {
 	c := t.Cancellation
 	c.IsRequested = c.IsRequested && !t.CancellationDisabled && !t.IsProtected()
 	switch {
-	case !c.IsRequested && !t.isBoundByDeadline():
+	case !c.IsRequested && !s.isBoundByDeadline(t):
 		s.deleteCancellation(t)
 	case t.Phase == phaseFinished, t.isReverted(): // The next stage inherits c.
 	case t.mayAdvance() && (c.HasWork || len(c.Awaited) > 0), slices.ContainsFunc(t.Pending, t.delaysAbort):

@@ -59,7 +59,7 @@ func (s *State) importCancellation(t *Transaction, row *exportpb.Cancellation) {
 // deriveCancellation restores the cancellation that a client has requested at requestTime, or that a missed deadline has begun.
 // The times of one log order it among the messages of this group. The other owners learn of it anew.
 func (s *State) deriveCancellation(t *Transaction, requestTime int64, findCut func(time int64) *enginepb.GroupCut) {
-	if requestTime == 0 && !t.isBoundByDeadline() {
+	if requestTime == 0 && !s.isBoundByDeadline(t) {
 		return
 	}
 	startTime := cmp.Or(requestTime, t.MissedDeadline)

@@ -42,7 +42,7 @@ func (s *State) finishTransaction(t *Transaction, step *progress.Step) {
 		return
 	}
 
-	if t.IsProtected() {
+	if s.mustHoldOnFailure(t) {
 		t.Ending.CancelledOperations = slices.Clone(step.CancelledOperations)
 	}
 	s.addFallbacks(t, step.Effects)

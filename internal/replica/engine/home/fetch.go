@@ -101,7 +101,7 @@ func (s *State) RecordFetchReply(reply *enginepb.FetchReply) {
 	t, pending := s.expireOrModifyPending(reply.Transaction, choice.GetOperation())
 	switch {
 	case pending == nil:
-	case IsUnusableReply(choice) && t.HoldsUnusableReply(pending):
+	case IsUnusableReply(choice) && s.HoldsUnusableReply(t, pending):
 		pending.Claimed, pending.Fetch.MayBeProcessed = false, true
 		pending.Fetch.Hold = &enginepb.RequestHold{HttpStatus: uint32(choice.Number), Detail: choice.Detail}
 		s.scheduleReview(t)
@@ -142,7 +142,7 @@ func (s *State) applyFetchMismatch(decision *enginepb.Decision) {
 // ClaimFetch permits one attempt. It first adopts a change of the endpoint's read_only since the fetch was issued.
 func (s *State) ClaimFetch(claim *enginepb.FetchClaim) {
 	t, pending := s.expireOrModifyPending(claim.Transaction, claim.Operation)
-	if pending == nil || pending.Claimed || pending.Fetch.Hold != nil || !t.permitsClaim(pending) {
+	if pending == nil || pending.Claimed || pending.Fetch.Hold != nil || !s.permitsClaim(t, pending) {
 		return
 	}
 	if s.GetMove() != nil && s.IsMoving(keyspace.GetTransactionShard(t.Id)) {

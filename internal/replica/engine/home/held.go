@@ -14,7 +14,7 @@ import (
 // failTransaction ends t for a cause that neither its program nor a client has chosen. It holds t if abort.go
 // forbids the abort.
 func (s *State) failTransaction(t *Transaction, code, message string) {
-	if t.mustHoldOnFailure() {
+	if s.mustHoldOnFailure(t) {
 		s.holdTransaction(t, &enginepb.Failure{Code: code, Message: message}, "")
 	} else {
 		s.abortTransaction(t, code, message)
@@ -49,7 +49,7 @@ func (s *State) resumeHeldTransaction(t *Transaction) {
 // failCommit is called when a participant cannot apply the effects of t. A hold waits for the decision, which could
 // otherwise certify the completion that follows a migration.
 func (s *State) failCommit(t *Transaction, failure *enginepb.Failure) {
-	if t.mustHoldOnFailure() && t.Ending.Attesters == 0 {
+	if s.mustHoldOnFailure(t) && t.Ending.Attesters == 0 {
 		t.Ending.HoldCause = failure
 	} else {
 		s.failTransaction(t, failure.Code, failure.Message)

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/program/readingcheck"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
@@ -140,8 +141,8 @@ func newOperatorChoice(operationID uint32, resolution *enginepb.FetchResolution)
 }
 
 // HoldsUnusableReply reports whether pending, a fetch of t, waits for an operator after a lost or unusable reply.
-func (t *Transaction) HoldsUnusableReply(pending *enginepb.PendingOperation) bool {
-	return !pending.Fetch.IsReadOnly && pending.FetchTimeout == 0 && !t.AllowsAbort()
+func (s *State) HoldsUnusableReply(t *Transaction, pending *enginepb.PendingOperation) bool {
+	return !pending.Fetch.IsReadOnly && pending.FetchTimeout == 0 && s.forbidsAutomaticAbort(t)
 }
 
 // IsUnusableReply reports whether choice, from the leader, has no usable result of a request that may have been processed.
@@ -149,7 +150,7 @@ func IsUnusableReply(choice *programpb.Choice) bool {
 	return choice.Status != fetchFailed && (choice.Status != fetchSucceeded || choice.Detail != "")
 }
 
-// ReplyCheck is a task for FindReplyFault, which shares no memory with the state. Task is nil if there is nothing to check.
+// ReplyCheck is a task for FindFault, which shares no memory with the state. Task is nil if there is nothing to check.
 type ReplyCheck struct {
 	Deployment uint32
 	Task       *programpb.Task
@@ -161,11 +162,14 @@ func (s *State) NewReplyCheck(number uint64, operation uint32, httpStatus int, b
 	if t == nil || t.FindPending(operation) == nil {
 		return ReplyCheck{}
 	}
-	task := t.NewTask(bytes.Clone(t.Record))
+	task, pending := t.NewTask(bytes.Clone(t.Record)), t.FindPending(operation)
 	task.TransactionId, task.Name, task.Input = strings.Clone(t.Id), strings.Clone(t.Program), bytes.Clone(t.Input)
-	task.Kind, task.Endpoint = programpb.TaskKind_TASK_KIND_VALIDATE_REPLY, strings.Clone(t.FindPending(operation).Endpoint)
+	task.Kind, task.Endpoint = programpb.TaskKind_TASK_KIND_VALIDATE_REPLY, strings.Clone(pending.Endpoint)
 	task.Reply = &programpb.Choice{Operation: operation, Number: int64(httpStatus), Value: body}
 	s.setBodyRules(t, task.Reply)
+	if task.Reply.StrictBody && s.catalog.PredatesAllowAbort(t.Deployment) {
+		task.Kind, task.Record = programpb.TaskKind_TASK_KIND_REPLAY, progress.AppendAnswer(task.Record, pending, task.Reply)
+	}
 	return ReplyCheck{t.Deployment, task}
 }
 
@@ -181,10 +185,18 @@ func (s *State) NewResolutionCheck(resolution *enginepb.FetchResolution) ReplyCh
 	return ReplyCheck{}
 }
 
-// FindReplyFault returns why the reply of a NewReplyCheck does not decode. It returns "" if it does, or if the check has
-// not run, as in the executable of an earlier SDK.
-func FindReplyFault(result *programpb.TaskResult) string {
-	if cause, isFault := strings.CutPrefix(result.Rejection, "reply: "); isFault {
+// IsReplay reports whether the check is for an SDK that does not check replies itself, and ignores Choice.detail in a successful one.
+func (c ReplyCheck) IsReplay() bool { return c.Task.Kind == programpb.TaskKind_TASK_KIND_REPLAY }
+
+// FindFault returns why the reply does not decode. It returns "" if it does, or if the check has not run, as with worker protocol 1.
+func (c ReplyCheck) FindFault(result *programpb.TaskResult) string {
+	cause, isFault := strings.CutPrefix(result.Rejection, "reply: ")
+	if c.IsReplay() {
+		if err := readingcheck.CheckReplayedReply(c.Task.Reply, result.Step); err != nil {
+			cause, isFault = err.Error(), true
+		}
+	}
+	if isFault {
 		return "the program cannot decode the reply: " + strings.ToValidUTF8(cause, "?")
 	}
 	return ""

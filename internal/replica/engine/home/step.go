@@ -133,7 +133,7 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.holdTransaction(t, nil, string(step.Diagnostic))
 		return
 	}
-	if cause := step.GetFailure(); cause != nil && t.mustHoldOnFailure() {
+	if cause := step.GetFailure(); cause != nil && s.mustHoldOnFailure(t) {
 		s.holdTransaction(t, cause, string(step.Diagnostic))
 		return
 	}

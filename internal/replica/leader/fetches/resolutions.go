@@ -77,7 +77,7 @@ func (f *Scheduler) ResolveRequests(call *resolutionCall, done func(refusals []*
 	f.uncheckedCalls = append(f.uncheckedCalls, call)
 	for _, check := range call.checks {
 		f.Tasks.Add(check.Deployment, check.Task, func(result *programpb.TaskResult) {
-			if fault := engine.FindReplyFault(result); fault != "" {
+			if fault := check.FindFault(result); fault != "" {
 				call.refusals[check.index] = request.NewError(request.InvalidArgument, "reply: %s", fault)
 			}
 			unfinishedCount--

@@ -1,12 +1,14 @@
 package fetches
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -130,9 +132,11 @@ func (f *Scheduler) predictReply(job *Job, choice *programpb.Choice) {
 }
 
 // proposeReply proposes a successful reply. A recorded answer is final, so a worker first checks it if Apply would hold
-// the request for an unusable one, or if only the reply type can tell a result from the description of a job.
+// the request for an unusable one, or if only the reply type can tell a result from the description of a job,
+// or if the program's SDK may turn null into a number.
 func (f *Scheduler) proposeReply(job *Job, result platform.FetchResult) {
-	if !job.HoldsUnusableReply && result.HTTPStatus != httpstatus.Accepted || result.Detail != "" {
+	mayMisreadNull := f.State.GetDeployment(job.Transaction.Deployment).PredatesAllowAbort && bytes.Contains(result.Body, []byte("null"))
+	if !job.HoldsUnusableReply && result.HTTPStatus != httpstatus.Accepted && !mayMisreadNull || result.Detail != "" {
 		f.proposeResult(job, statusOK, result)
 	} else {
 		f.checkAndProposeReply(job, result)
@@ -149,13 +153,19 @@ func (f *Scheduler) checkAndProposeReply(job *Job, result platform.FetchResult) 
 			return
 		}
 		f.Tasks.Add(check.Deployment, check.Task, func(checked *programpb.TaskResult) {
-			f.handleCheckedReply(job, result, checked)
+			f.handleCheckedReply(job, result, check, checked)
 		})
 	})
 }
 
-func (f *Scheduler) handleCheckedReply(job *Job, result platform.FetchResult, checked *programpb.TaskResult) {
-	result.Detail = engine.FindReplyFault(checked)
+func (f *Scheduler) handleCheckedReply(job *Job, result platform.FetchResult, check engine.ReplyCheck, checked *programpb.TaskResult) {
+	result.Detail = check.FindFault(checked)
+	if result.Detail != "" && check.IsReplay() {
+		if len(result.Signature) > 0 && len(result.SignedBody) == 0 {
+			result.SignedBody = result.Body
+		}
+		result.Body = append([]byte(payload.InexactReplyPrefix), result.Body...)
+	}
 	fault := cmp.Or(result.Detail, checked.FailureCode)
 	if fault == "" || result.HTTPStatus != httpstatus.Accepted || job.isOperationEnded {
 		f.proposeResult(job, statusOK, result)
