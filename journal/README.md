@@ -366,6 +366,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A held message outlived its deduplication](held-message-outlives-deduplication.md)
 - [Holding a request aborted contracts and changed keys](held-request-timeouts.md)
 - [A buffered write ended the alarm of a failed history sync](history-sync-fault-cleared.md)
+- [A hold in the middle of a step paid twice](hold-within-a-step.md)
 - [A restore changed idempotency keys](idempotency-key-after-restore.md)
 - [Results did not expire in an idle group](idle-retention.md)
 - [Ignoring the policies of missing endpoints causes early timeouts](ignored-policies-of-missing-endpoints.md)

@@ -4,6 +4,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
@@ -66,6 +67,9 @@ func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint3
 	for _, cancelled := range row.CancelledFetches {
 		t.CancelledFetches = append(t.CancelledFetches, &enginepb.PendingOperation{Id: cancelled.Id, FetchId: cancelled.FetchId})
 	}
+	if t.IsHeld() && !t.Ending.HasReturned {
+		t.countIssuedOperations()
+	}
 	if formatVersion < firstVersionWithSentRequests {
 		s.deriveSentRequests(t)
 	}
@@ -90,6 +94,18 @@ func (s *State) importHeldState(t *Transaction, row *exportpb.Transaction) {
 	if row.MayHaveReadDamagedKey {
 		t.Ending.IsQuarantined, t.Ending.Diagnostic = true, quarantineDiagnostic
 		s.quarantined.Insert(t.Number)
+	}
+}
+
+// countIssuedOperations includes the first operations of a step that format version 5 has held halfway, so that none is issued again.
+func (t *Transaction) countIssuedOperations() {
+	for _, pending := range t.Pending {
+		t.OperationCount = max(t.OperationCount, progress.GetOperationID(pending.Id)+1)
+	}
+	for reader := wire.NewReader(t.Record); reader.Next(); {
+		if choice := progress.DecodeChoice(&reader); !choice.IsMarker() {
+			t.OperationCount = max(t.OperationCount, choice.Operation+1)
+		}
 	}
 }
 

@@ -47,12 +47,26 @@ func (t *Transaction) FindPending(id uint32) *enginepb.PendingOperation {
 	return progress.FindPending(t.Pending, id)
 }
 
-func (s *State) issueOperation(t *Transaction, issued *progress.Operation) {
-	if issued.TimeoutTime > s.Root.Time+limits.MaxDuration.Microseconds() {
-		s.failTransaction(t, abortcode.LimitExceeded, fmt.Sprintf("the time of Until is %s, beyond the limit MaxDuration = %v",
-			programtext.FormatTime(issued.TimeoutTime), limits.MaxDuration))
-		return
+// checkOperations returns why one of operations cannot be issued, or nil.
+func (s *State) checkOperations(operations []progress.Operation) *enginepb.Failure {
+	for i := range operations {
+		issued := &operations[i]
+		if issued.TimeoutTime > s.Root.Time+limits.MaxDuration.Microseconds() {
+			return &enginepb.Failure{Code: abortcode.LimitExceeded, Message: fmt.Sprintf("the time of Until is %s, beyond the limit MaxDuration = %v",
+				programtext.FormatTime(issued.TimeoutTime), limits.MaxDuration)}
+		}
+		switch issued.Kind {
+		case progress.OperationReserve, progress.OperationLock, progress.OperationRead, progress.OperationSelect, progress.OperationFetch,
+			progress.OperationNow, progress.OperationRandom, progress.OperationStartOnAbort, progress.OperationPatch, progress.OperationParentAbort:
+		default:
+			return &enginepb.Failure{Code: abortcode.InvalidArgument, Message: fmt.Sprintf("operation %d has the unknown kind %d", issued.ID, issued.Kind)}
+		}
 	}
+	return nil
+}
+
+// issueOperation takes an operation that has passed checkOperations.
+func (s *State) issueOperation(t *Transaction, issued *progress.Operation) {
 	pending := t.addPending(issued)
 	if issued.Timeout > 0 || issued.TimeoutTime > 0 {
 		s.startTimeout(t, pending, issued)
@@ -76,9 +90,6 @@ func (s *State) issueOperation(t *Transaction, issued *progress.Operation) {
 		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Detail: string(issued.Endpoint)})
 	case progress.OperationParentAbort:
 		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Value: t.ParentAbort})
-	default:
-		s.failTransaction(t, abortcode.InvalidArgument,
-			fmt.Sprintf("operation %d has the unknown kind %d", issued.ID, issued.Kind))
 	}
 }
 

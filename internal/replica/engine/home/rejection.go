@@ -180,6 +180,14 @@ func (t *Transaction) retractMessages(step *progress.Step, rejections []*program
 	return rejections
 }
 
+// repeatRetractedWaits issues only the new attempts among the operations of step, whose rejections have left the record too large.
+func (s *State) repeatRetractedWaits(t *Transaction, step *progress.Step) {
+	s.markWithdrawableWaits(t, step.Operations)
+	for i := int(step.CountNewOperations()); i < len(step.Operations); i++ {
+		s.issueOperation(t, &step.Operations[i])
+	}
+}
+
 // releaseRejections lets a transaction that changes its deployment receive the channel messages that it has rejected.
 func (s *State) releaseRejections(t *Transaction) {
 	if len(t.RejectedOperations) > 0 {

@@ -137,22 +137,32 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.holdTransaction(t, cause, string(step.Diagnostic))
 		return
 	}
+	if cause := s.checkOperations(step.Operations); cause != nil {
+		s.failTransaction(t, cause.Code, cause.Message)
+		return
+	}
 	t.UnconsumedAnswerCount = 0
 	if t.OperationCount == 0 {
 		t.UsesFetchIds = step.HasFetchIDs
 	}
 	// An owner must learn of a rejection before the request that continues the wait.
 	s.rejectMessages(t, step)
+	if t.IsHeld() {
+		s.repeatRetractedWaits(t, step)
+		return
+	}
+	// From here on the step applies whole, even if an answer fills the record and holds t. A migration would otherwise issue its
+	// first operations again.
 	lateCancellations := s.cancelKnownOperations(t, step.CancelledOperations)
 	s.sendReceipts(t)
 	s.markWithdrawableWaits(t, step.Operations)
 	for i := range step.Operations {
-		if t.Phase == phaseRunning && !s.isWithdrawnRequest(&step.Operations[i], lateCancellations) {
+		if t.Phase != phaseAborting && !s.isWithdrawnRequest(&step.Operations[i], lateCancellations) {
 			s.issueOperation(t, &step.Operations[i])
 		}
 	}
 	t.StoppedTimers = nil
-	if t.Phase != phaseRunning {
+	if t.Phase == phaseAborting {
 		return
 	}
 	for _, id := range lateCancellations {

@@ -1,7 +1,11 @@
 // Command aborts serves a program that pays and then waits, and its compensation.
 package main
 
-import "github.com/gendry-freight/reprise"
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise"
+)
 
 var (
 	bank   = reprise.NewEndpoint[string, struct{}]("bank")
@@ -18,6 +22,23 @@ func payAndCredit(tx *reprise.Tx, hasFollowUp bool) (struct{}, error) {
 		return struct{}{}, err
 	}
 	return struct{}{}, totals.Add(tx, "total", proofs.Key(tx.ID()).Receive(tx).Value)
+}
+
+// payBesideWait pays, and then issues another payment and a wait until cutoff in one step.
+func payBesideWait(tx *reprise.Tx, cutoff time.Time) (struct{}, error) {
+	sendPayment := func() error {
+		_, err := bank.Fetch(tx, tx.ID())
+		return err
+	}
+	if err := sendPayment(); err != nil {
+		return struct{}{}, err
+	}
+	tx.Go(sendPayment)
+	tx.Go(func() error {
+		tx.Select(proofs.Key(tx.ID()), reprise.Until(cutoff))
+		return nil
+	})
+	return struct{}{}, tx.Wait()
 }
 
 func compensatePayment(tx *reprise.Tx, _ struct{}) (reprise.Abort, error) {
@@ -38,5 +59,5 @@ func changeTotal(tx *reprise.Tx, delta int64) (struct{}, error) {
 
 func main() {
 	reprise.Serve(reprise.NewProgram("pay-and-credit", payAndCredit), reprise.NewProgram("compensate", compensatePayment),
-		reprise.NewProgram("change-total", changeTotal))
+		reprise.NewProgram("change-total", changeTotal), reprise.NewProgram("pay-beside-wait", payBesideWait))
 }
