@@ -328,6 +328,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Later holders made a delayed lock request time out](delayed-lock-requests.md)
 - [A delayed wait missed an expired message](delayed-wait-misses-message.md)
 - [A healthy node logged corruption under overlapping faults](deleted-snapshot-called-corrupt.md)
+- [The next stage or the child of a follow-up found the funds of its parent reserved](descendants-of-a-follow-up.md)
 - [`tx describe` did not show a waiting cancellation](describe-hides-waiting-cancellation.md)
 - [Diagnostics and secrets reached the wrong readers](diagnostics-and-secrets.md)
 - [Diagnostics reached tokens without the scope inspect](diagnostics-in-follow-ups.md)

@@ -61,6 +61,74 @@ func TestCancelledFollowUpGetsTheMessageThatItsParentReturns(t *testing.T) {
 	}
 }
 
+// admitChildren accepts the prepared children of group, and starts the scheduled ones.
+func (c *cluster) admitChildren(group int) {
+	state, entry := c.states[group], c.next[group]
+	for _, sequence := range state.ListStartChecks() {
+		entry.StartChecks = append(entry.StartChecks, &enginepb.StartCheck{Sequence: sequence, Deployment: 1})
+	}
+	entry.ResolvedScheduledStarts = state.ListScheduledStarts()
+	for _, sequence := range entry.ResolvedScheduledStarts {
+		start := state.GetScheduledStart(sequence)
+		start.Step = &enginepb.Step{Progress: slices.Clone(c.runtime.Execute(&programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input}).Step)}
+		entry.Starts = append(entry.Starts, start)
+	}
+}
+
+// Group 1 defers the aborts. The first stage of each follow-up does not involve it.
+func TestDescendantsOfAFollowUpFindTheFundsOfItsParentReleased(t *testing.T) {
+	for _, descendant := range []string{"stage", "child", "follow-up"} {
+		c := newCluster(t, 3)
+		getChildID := func(key string) string { return c.findKey("child-"+key, 2) }
+		c.runtime = execution.NewRuntime(reprise.NewProgram("fund", func(tx *reprise.Tx, key string) (int, error) {
+			return 0, orderFunds.Add(tx, key, 100)
+		}), reprise.NewProgram("parent", func(tx *reprise.Tx, key string) (int, error) {
+			tx.StartOnAbort(reprise.FollowUp{Program: "follow-up", Input: key})
+			for range 20 {
+				_, _ = orderFunds.Reserve(tx, key, 5)
+			}
+			tx.Sleep(time.Hour)
+			return 0, nil
+		}), reprise.NewProgram("follow-up", func(tx *reprise.Tx, key string) (int, error) {
+			switch descendant {
+			case "stage":
+				return 0, tx.Continue("reserve", key)
+			case "child":
+				tx.Start(reprise.StartRequest{ID: getChildID(key), Program: "reserve", Input: key})
+				return 0, nil
+			}
+			tx.StartOnAbort(reprise.FollowUp{Program: "reserve", Input: key})
+			return 0, errBranchFailed
+		}), reprise.NewProgram("reserve", func(tx *reprise.Tx, key string) (int, error) {
+			_, err := orderFunds.Reserve(tx, key, 100)
+			return 0, err
+		}))
+		for _, entry := range c.next {
+			entry.DeploymentChanges[0].Manifest = c.runtime.GetManifest()
+		}
+		var parentIDs, descendantIDs []string
+		for index := range 30 {
+			id, key := c.findKey(index, 0), c.findKey(fmt.Sprint("key-", index), 1)
+			c.startTransaction("fund-"+id, "fund", key, 0)
+			c.runUntilIdle()
+			c.startTransaction(id, "parent", key, 0)
+			followUpID := keyspace.NewFollowUpID(id)
+			ids := map[string]string{"stage": followUpID, "child": getChildID(key), "follow-up": keyspace.NewFollowUpID(followUpID)}
+			parentIDs, descendantIDs = append(parentIDs, id), append(descendantIDs, ids[descendant])
+		}
+		c.runUntilIdle()
+		c.states[1].shared.WorkLimit, c.next[0].Terminations = 1, parentIDs
+		for range 200 { // The parents are reported with release_pending meanwhile.
+			c.time += second
+			c.runRound()
+			c.admitChildren(2)
+		}
+		for _, id := range descendantIDs {
+			c.requireOutcome(id, "committed")
+		}
+	}
+}
+
 func TestFollowUpKeepsTheFallbackOfItsParentFromExpiring(t *testing.T) {
 	const day = 24 * 3600 * second
 	c, childManifest := newFollowUpCluster(t, 1), &programpb.Manifest{Programs: []string{"child"}}

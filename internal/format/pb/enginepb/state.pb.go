@@ -777,6 +777,8 @@ type Transaction struct {
 	ParentAbort []byte `protobuf:"bytes,105,opt,name=parent_abort,json=parentAbort,proto3" json:"parent_abort,omitempty"`
 	// A follow-up takes no step while the abort of its parent waits for the archive's cut.
 	AwaitsArchivedAbort bool `protobuf:"varint,113,opt,name=awaits_archived_abort,json=awaitsArchivedAbort,proto3" json:"awaits_archived_abort,omitempty"`
+	// In the first stage of a follow-up: the other groups that have not confirmed the abort of its parent.
+	UnreleasedGroups []uint32 `protobuf:"varint,210,rep,packed,name=unreleased_groups,json=unreleasedGroups,proto3" json:"unreleased_groups,omitempty"`
 	// An encoded reprise.history.v1.Annotations.
 	Annotations []byte `protobuf:"bytes,106,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	// Every group that was sent a request or an effect, in ascending order.
@@ -1026,6 +1028,13 @@ func (x *Transaction) GetAwaitsArchivedAbort() bool {
 		return x.AwaitsArchivedAbort
 	}
 	return false
+}
+
+func (x *Transaction) GetUnreleasedGroups() []uint32 {
+	if x != nil {
+		return x.UnreleasedGroups
+	}
+	return nil
 }
 
 func (x *Transaction) GetAnnotations() []byte {
@@ -2399,7 +2408,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
 	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\x12*\n" +
-	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\x99\x10\n" +
+	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xc7\x10\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2431,7 +2440,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x12retention_end_time\x18n \x01(\x03R\x10retentionEndTime\x12.\n" +
 	"\x13ancestor_start_time\x18o \x01(\x03R\x11ancestorStartTime\x12!\n" +
 	"\fparent_abort\x18i \x01(\fR\vparentAbort\x122\n" +
-	"\x15awaits_archived_abort\x18q \x01(\bR\x13awaitsArchivedAbort\x12 \n" +
+	"\x15awaits_archived_abort\x18q \x01(\bR\x13awaitsArchivedAbort\x12,\n" +
+	"\x11unreleased_groups\x18\xd2\x01 \x03(\rR\x10unreleasedGroups\x12 \n" +
 	"\vannotations\x18j \x01(\fR\vannotations\x12\"\n" +
 	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x121\n" +
 	"\x06ending\x18\x0f \x01(\v2\x19.reprise.engine.v1.EndingR\x06ending\x12+\n" +

@@ -42,7 +42,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 		len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
 	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil || t.ScanNumber != 0 ||
 		t.RetentionStartTime != 0 || t.RetentionEndTime != 0 || t.AncestorStartTime != 0 || len(t.FollowUpReservations) > 0 ||
-		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations) > 0 || t.AwaitsArchivedAbort
+		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations)+len(t.UnreleasedGroups) > 0 || t.AwaitsArchivedAbort
 	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.QuarantinedRequests)+len(t.MigrationSequences) > 0
 	flags := tables.EncodeFlag(transactionIsRunnable, t.Runnable) |
 		tables.EncodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
@@ -74,7 +74,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 		buffer = tables.AppendMessage(buffer, &enginepb.Transaction{
 			TopicCursors: t.TopicCursors, RecentRejections: t.RecentRejections, MigrationSequences: t.MigrationSequences,
 			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations,
-			FollowUpReservations: t.FollowUpReservations, ScanNumber: t.ScanNumber,
+			FollowUpReservations: t.FollowUpReservations, ScanNumber: t.ScanNumber, UnreleasedGroups: t.UnreleasedGroups,
 			RetentionStartTime: t.RetentionStartTime, RetentionEndTime: t.RetentionEndTime, AncestorStartTime: t.AncestorStartTime,
 			CancelledFetches: t.CancelledFetches, Annotations: t.Annotations, AwaitsArchivedAbort: t.AwaitsArchivedAbort,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
@@ -119,7 +119,7 @@ func (t *Transaction) DecodeCell(content []byte) {
 		t.MissedDeadline, t.FollowUp, t.ParentAbort = extension.MissedDeadline, extension.FollowUp, extension.ParentAbort
 		t.TopicCursors, t.RecentRejections, t.Annotations = extension.TopicCursors, extension.RecentRejections, extension.Annotations
 		t.QuarantinedRequests, t.MigrationSequences = extension.QuarantinedRequests, extension.MigrationSequences
-		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
+		t.StoppedTimers, t.RejectedOperations, t.UnreleasedGroups = extension.StoppedTimers, extension.RejectedOperations, extension.UnreleasedGroups
 		t.RetentionStartTime, t.RetentionEndTime, t.AncestorStartTime = extension.RetentionStartTime, extension.RetentionEndTime, extension.AncestorStartTime
 		t.DeadlineExtensions, t.ScanNumber, t.FollowUpReservations = extension.DeadlineExtensions, extension.ScanNumber, extension.FollowUpReservations
 		t.CancelledFetches, t.UnconfirmedReceipts, t.AwaitsArchivedAbort = extension.CancelledFetches, extension.UnconfirmedReceipts, extension.AwaitsArchivedAbort

@@ -53,6 +53,10 @@ func (s *State) finishTransaction(t *Transaction, step *progress.Step) {
 		owners = append(owners, step.Effects[i].GetOwner(s.ShardMap))
 		t.addParticipant(owners[i])
 	}
+	if len(t.UnreleasedGroups) > 0 &&
+		(step.HasContinuation || slices.ContainsFunc(step.Effects, func(e progress.Effect) bool { return e.Kind == progress.EffectStart })) {
+		s.addUnreleasedGroups(t)
+	}
 	t.awaitParticipants()
 	for _, group := range t.Participants {
 		s.effectBuffer = s.effectBuffer[:0]
@@ -209,6 +213,9 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	s.stopWithdrawalTimer(t)
 	t.Phase = phaseAborting
 	t.Ending.Failure = &enginepb.Failure{Code: code, Message: message}
+	if t.FollowUp != nil && len(t.UnreleasedGroups) > 0 {
+		s.addUnreleasedGroups(t)
+	}
 	t.awaitParticipants()
 	t.Ending.ReleaseTimeoutTime = s.Root.Time + ReleaseTimeout.Microseconds()
 	s.timers.Insert(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
@@ -254,6 +261,7 @@ func (s *State) sendOutcome(t *Transaction, message *exchange.Message) {
 func (s *State) HandleAborted(source int, number uint64) {
 	if t := s.transactions.ModifyRecord(number); t != nil {
 		t.removeAwaited(source)
+		s.confirmParentRelease(t, source)
 		// The caller of releaseAborted has paid for the report if source is this group.
 		if len(t.Ending.Awaited) == 0 && !s.timers.Contains(t.getArchivalTimer()) && (source == s.Group || s.takeOutcomeWork(t)) {
 			s.reportAbort(t)
