@@ -397,6 +397,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Map order through callbacks](map-order-through-callbacks.md)
 - [Admission ignored the node's memory](memory-limits.md)
 - [The message of a reported commit was not there yet](message-of-a-reported-commit.md)
+- [A migration during a payment let an undecodable reply abort](migration-during-a-payment.md)
 - [A migration dropped a recorded price](migration-ignored-fields.md)
 - [A successful migration left transactions on the old code](migration-skips-stage.md)
 - [A migration to an archived deployment moved only some groups](migration-to-archived-deployment.md)

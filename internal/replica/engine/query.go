@@ -323,6 +323,11 @@ func (s *State) PredatesAllowAbort(deployment uint32) bool {
 	return s.catalog.PredatesAllowAbort(deployment)
 }
 
+// AwaitsUncheckedReply is [home.State.AwaitsUncheckedReply].
+func (s *State) AwaitsUncheckedReply(t *Transaction, migration *enginepb.Migration) bool {
+	return s.home.AwaitsUncheckedReply(t, migration)
+}
+
 // HoldsUnusableReply is [home.State.HoldsUnusableReply].
 func (s *State) HoldsUnusableReply(t *Transaction, pending *enginepb.PendingOperation) bool {
 	return s.home.HoldsUnusableReply(t, pending)

@@ -116,7 +116,12 @@ func (r Reader) NewReplayTask(number uint64) *programpb.Task {
 // CheckReplay evaluates the result of NewReplayTask on the deployment target. It returns the migration, or
 // the reason why the open transaction with the given number cannot move.
 func (r Reader) CheckReplay(number uint64, target uint32, result *programpb.TaskResult) (*enginepb.Migration, string) {
-	return r.state.FindTransaction(number).CheckReplay(target, result)
+	t := r.state.FindTransaction(number)
+	migration, reason := t.CheckReplay(target, result)
+	if migration != nil && r.state.AwaitsUncheckedReply(t, migration) {
+		return nil, "the target does not call AllowAbort, and a request with effects is in flight; migrate again once it has ended"
+	}
+	return migration, reason
 }
 
 // newPrediction returns a prediction that visits each transaction with the record that it would have.

@@ -157,11 +157,20 @@ func hasArguments(operation *programpb.Operation) bool {
 	return len(operation.Address)+len(operation.Cases)+len(operation.Endpoint)+int(operation.Timeout+operation.TimeoutTime) > 0
 }
 
+// AwaitsUncheckedReply reports whether migration would make t hold an unusable reply to an attempt that is in flight. The
+// leader has decided at the claim not to check that reply.
+func (s *State) AwaitsUncheckedReply(t *Transaction, migration *enginepb.Migration) bool {
+	return slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+		return pending.Claimed && pending.FetchTimeout == 0 && t.FollowUp == nil && !s.HoldsUnusableReply(t, pending) &&
+			(migration.ForbidsAbort || s.catalog.PredatesAllowAbort(migration.Target))
+	})
+}
+
 // ApplyMigration moves a transaction to another deployment, unless it has changed since its replay.
 func (s *State) ApplyMigration(migration *enginepb.Migration) {
 	t, target := s.expireOrModifyTransaction(migration.Transaction), s.catalog.GetDeployment(migration.Target)
 	if t == nil || target == nil || !t.CanMigrate() || t.Deployment != migration.Source ||
-		t.HashRecord(t.Record) != migration.RecordHash || len(t.Ending.GetAwaited()) > 0 {
+		t.HashRecord(t.Record) != migration.RecordHash || len(t.Ending.GetAwaited()) > 0 || s.AwaitsUncheckedReply(t, migration) {
 		return
 	}
 	source := s.catalog.GetDeployment(t.Deployment)

@@ -8,10 +8,21 @@ import (
 )
 
 var (
-	bank   = reprise.NewEndpoint[string, struct{}]("bank")
-	totals = reprise.NewCounter("totals")
-	proofs = reprise.NewChannel[int64]("amounts")
+	bank     = reprise.NewEndpoint[string, struct{}]("bank")
+	receipts = reprise.NewEndpoint[string, int64]("bank")
+	totals   = reprise.NewCounter("totals")
+	proofs   = reprise.NewChannel[int64]("amounts")
 )
+
+// variant is set by the linker. "allowing" makes payForReceipt call AllowAbort.
+var variant string
+
+func payForReceipt(tx *reprise.Tx, _ struct{}) (int64, error) {
+	if variant == "allowing" {
+		tx.AllowAbort()
+	}
+	return receipts.Fetch(tx, tx.ID())
+}
 
 // payAndCredit pays, and adds the amount of a message to a counter.
 func payAndCredit(tx *reprise.Tx, hasFollowUp bool) (struct{}, error) {
@@ -59,5 +70,6 @@ func changeTotal(tx *reprise.Tx, delta int64) (struct{}, error) {
 
 func main() {
 	reprise.Serve(reprise.NewProgram("pay-and-credit", payAndCredit), reprise.NewProgram("compensate", compensatePayment),
-		reprise.NewProgram("change-total", changeTotal), reprise.NewProgram("pay-beside-wait", payBesideWait))
+		reprise.NewProgram("change-total", changeTotal), reprise.NewProgram("pay-beside-wait", payBesideWait),
+		reprise.NewProgram("pay-for-receipt", payForReceipt))
 }

@@ -1,0 +1,15 @@
+# A migration during a payment let an undecodable reply abort
+
+**Found by** an independent test, by a model.
+
+**Symptom.** A transaction migrated to a release without `AllowAbort` while its payment was in flight. The reply did not decode, the program got that error, and it aborted.
+
+**Cause.** The leader decides at the claim whether a worker checks the reply.
+
+**Fix.** Such a migration is refused until the attempt has ended, both by the leader and by `Apply`.
+
+**Rejected.** Checking every reply with effects would cost each program with `AllowAbort` a task, and its replies would wait for a worker.
+
+**Not reproduced.** By reading, a migration to a stricter reply type between the check of a reply and its entry has the same effect.
+
+**Test.** `TestMigrationDoesNotRemoveAllowAbortDuringAPayment`, on real processes.
