@@ -471,6 +471,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A late repeated start paid twice after the restore of an older backup](repeated-start-after-version-3-restore.md)
 - [Fault tests that were changed after they failed](replaced-fault-tests.md)
 - [A replacement key had been processed](replacement-key-was-processed.md)
+- [An audit failed, and a restore reported an orphan, for a replacement key](replacement-keys-in-audits-and-restores.md)
 - [The replay check missed the last acknowledged entries](replay-check-missed-last-entries.md)
 - [A burst of resumptions stopped a group's commits](replay-livelock.md)
 - [A healthy replica was skipped because its round trip was old or unknown](replica-skipped-for-old-round-trip.md)

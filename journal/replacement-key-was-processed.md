@@ -8,7 +8,7 @@
 
 **Fix.** A counter advances until the key is no orphan, and marks the request as one with effects. Its first value gives the earlier replacement key, so existing keys are unchanged.
 
-A payment that format 5 has answered under a replacement key has no counter. Within ten minutes of a cut, or while its transaction is open, it is still an orphan that the operator dismisses.
+A payment that format 5 has answered under a replacement key has no counter, and [is recognized by its first key](replacement-keys-in-audits-and-restores.md).
 
 **Cost.** Three bytes in such a choice.
 

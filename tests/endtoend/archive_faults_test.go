@@ -27,18 +27,22 @@ const sealedText = "a restore has sealed the archive"
 
 // startPayoutDrill starts a cluster with testdata/payouts.
 func startPayoutDrill(t *testing.T, groupCount int, declaration topology.Archive) *archiveDrill {
+	executable := filepath.Join(t.TempDir(), "payouts")
+	requireCommand(t, true, "", "build", "./testdata/payouts", "--output", executable)
+	return startPayoutDrillWith(t, getNodeExecutable(), executable, groupCount, declaration)
+}
+
+func startPayoutDrillWith(t *testing.T, nodeExecutable, executable string, groupCount int, declaration topology.Archive) *archiveDrill {
 	d := &archiveDrill{}
 	server := httptest.NewServer(&d.bank)
 	t.Cleanup(server.Close)
 	d.config = localcluster.Config{
-		GroupCount: groupCount, Binary: getNodeExecutable(), Directory: t.TempDir(), Archive: declaration,
+		GroupCount: groupCount, Binary: nodeExecutable, Directory: t.TempDir(), Archive: declaration,
 		Endpoints: map[string]topology.Endpoint{
 			"bank":  {URL: server.URL, Idempotent: true, Timeout: topology.Duration(time.Second)},
 			"rates": {URL: server.URL + "/rates", ReadOnly: new(true)},
 		},
 	}
-	executable := filepath.Join(t.TempDir(), "payouts")
-	requireCommand(t, true, "", "build", "./testdata/payouts", "--output", executable)
 	d.harness, _ = startConfiguredCluster(t, d.config)
 	d.requireCommand(true, "", "deploy", executable)
 	return d

@@ -276,16 +276,30 @@ func (v *verification) checkSignatures() {
 func (v *verification) checkSentRequests() {
 	for _, sent := range v.file.Outcome.SentRequests {
 		request := v.findOperation(&programpb.Choice{Operation: sent.Operation})
-		// A transaction that started without fetch IDs derives its keys from the operation.
-		hasKey := slices.ContainsFunc([]uint64{request.GetFetchId(), 0}, func(fetchID uint64) bool {
-			return sent.IdempotencyKey == signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), keyspace.TrimStage(v.file.TransactionID), sent.Operation, fetchID)
-		})
-		if hasKey && request.GetKind() == programpb.OperationKind_OPERATION_KIND_FETCH && request.Endpoint == cmp.Or(sent.Endpoint, request.Endpoint) {
+		if request.GetKind() == programpb.OperationKind_OPERATION_KIND_FETCH && request.Endpoint == cmp.Or(sent.Endpoint, request.Endpoint) &&
+			v.isKeyOfRequest(sent.IdempotencyKey, request) {
 			v.addCheck("request", true, "endpoint %s may have processed %s under the key %s", request.Endpoint, httprequest.Format(request.Body), sent.IdempotencyKey)
 		} else {
 			v.addCheck("request", false, "the replay sends no request to endpoint %s under the key %s", sent.Endpoint, sent.IdempotencyKey)
 		}
 	}
+}
+
+// maxKeyReplacementCount bounds the search of isKeyOfRequest. Each replacement takes a lossy restore.
+const maxKeyReplacementCount = 64
+
+// isKeyOfRequest reports whether key is the first idempotency key of request, or one that replaces it after a restore.
+func (v *verification) isKeyOfRequest(key string, request *programpb.Operation) bool {
+	for count := range uint32(maxKeyReplacementCount + 1) {
+		// A transaction that started without fetch IDs derives its keys from the operation.
+		for _, fetchID := range []uint64{request.FetchId, 0} {
+			choice := &programpb.Choice{Operation: request.Id, FetchId: fetchID, Digest: request.Digest, KeyHasDigest: count > 0, KeyReplacementCount: count}
+			if key == engine.GetChoiceKey(clusterid.GetOrigin(v.file.ClusterID), keyspace.TrimStage(v.file.TransactionID), choice) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (v *verification) checkOperatorAnswer(subject, endpoint string, choice *programpb.Choice) {

@@ -20,6 +20,7 @@ const (
 
 func (s *Source) newRestoreOptions(group int) *engine.RestoreOptions {
 	options := &engine.RestoreOptions{BackupID: s.ID, OriginClusterID: clusterid.GetOrigin(s.ClusterID), HistorySequence: s.Groups[group].HistorySequence}
+	options.WasRestored = s.ClusterID != options.OriginClusterID
 	for _, other := range s.GetLayout().ListGroups() {
 		partTime := s.Groups[other].TimeMicros
 		options.EarliestTime, options.BackupTime = min(cmp.Or(options.EarliestTime, partTime), partTime), max(options.BackupTime, partTime)
@@ -45,7 +46,7 @@ func addAnsweredKeys(options *engine.RestoreOptions, encoded []byte) error {
 		if err := audit.UnmarshalVTUnsafe(encodedAudit); err != nil {
 			return err
 		}
-		options.AnsweredKeys = append(options.AnsweredKeys, engine.ListAnsweredKeys(options.OriginClusterID, keyspace.TrimStage(outcomes[index].Id), audit.Record)...)
+		options.AddAnsweredKeys(keyspace.TrimStage(outcomes[index].Id), audit.Record)
 	}
 	return nil
 }

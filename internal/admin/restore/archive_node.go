@@ -57,6 +57,7 @@ func (s *ArchiveSource) writeReplica(ctx context.Context, target *topology.Topol
 		HistorySequence: selection.Point.HistorySequence, IsExact: s.plan.Cut.LossCause == "" && !s.plan.IsRehearsal,
 	}
 	options.EarliestTime, options.BackupTime = s.plan.Cut.GetTimes()
+	options.WasRestored = s.plan.Cut.SourceID != options.OriginClusterID
 
 	blocks, historyDone := make(chan []byte, maxQueuedBlockCount), make(chan struct{})
 	parts, ctx := errgroup.WithContext(ctx)

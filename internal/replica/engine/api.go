@@ -160,11 +160,6 @@ func GetChoiceKey(clusterID, transactionID string, choice *programpb.Choice) str
 	return home.GetChoiceKey(clusterID, transactionID, choice)
 }
 
-// ListAnsweredKeys is [home.ListAnsweredKeys].
-func ListAnsweredKeys(clusterID, transactionID string, record []byte) (keys []string) {
-	return home.ListAnsweredKeys(clusterID, transactionID, record)
-}
-
 // FindStageStart is [progress.FindStageStart].
 func FindStageStart(record []byte) *programpb.StageStart { return progress.FindStageStart(record) }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/restoration"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -45,8 +47,18 @@ type RestoreOptions struct {
 	IsExact bool
 	// HistorySequence is the last block of the source in the backup. The conversion of an earlier format may have added more.
 	HistorySequence uint64
-	// AnsweredKeys has results of ListAnsweredKeys for the last transactions of the backup's history.
-	AnsweredKeys []string
+	// WasRestored means that the source began with a restore itself.
+	WasRestored bool
+
+	// AnsweredKeys and ambiguousKeys are the results of AddAnsweredKeys.
+	AnsweredKeys  []string
+	ambiguousKeys []restoration.AmbiguousKey
+}
+
+// AddAnsweredKeys takes the record of one of the last transactions of the backup's history.
+func (o *RestoreOptions) AddAnsweredKeys(transactionID string, record []byte) {
+	keys, ambiguous := home.ListAnsweredKeys(o.OriginClusterID, transactionID, record, o.WasRestored)
+	o.AnsweredKeys, o.ambiguousKeys = append(o.AnsweredKeys, keys...), append(o.ambiguousKeys, ambiguous...)
 }
 
 // MarkRestored turns a state that was loaded from a backup into the initial state of a new cluster's group.
@@ -78,6 +90,7 @@ func (s *State) MarkRestored(options RestoreOptions) {
 	}
 	s.home.HoldSourceRequests()
 	s.restoration.RecordAnsweredKeys(options.AnsweredKeys)
+	s.restoration.RecordReplacedKeys(options.ambiguousKeys)
 }
 
 // AwaitsResumption reports whether new requests with effects must wait after an exact restore, because clients may still repeat

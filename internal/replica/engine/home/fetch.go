@@ -14,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/restoration"
 )
 
 // Each attempt of a request with effects lies between two commands of the log: a FetchClaim, which sets
@@ -205,15 +206,19 @@ func GetChoiceKey(clusterID, transactionID string, choice *programpb.Choice) str
 }
 
 // ListAnsweredKeys returns the idempotency keys of the requests in an encoded record that a service may have processed.
-// It omits those of read-only requests.
-func ListAnsweredKeys(clusterID, transactionID string, record []byte) (keys []string) {
+// It omits those of read-only requests. If wasRestored is set, it returns them as ambiguous.
+func ListAnsweredKeys(clusterID, transactionID string, record []byte, wasRestored bool) (keys []string, ambiguous []restoration.AmbiguousKey) {
 	for reader := wire.NewReader(record); reader.Next(); {
 		choice := progress.DecodeChoice(&reader)
-		isReadOnly := choice.KeyHasDigest && choice.KeyReplacementCount == 0
+		switch {
 		// A retry after a failure without a status has the same key.
-		if choice.Kind == progress.OperationFetch && !isReadOnly && (choice.Status != fetchFailed || choice.Number != 0) {
+		case choice.Kind != progress.OperationFetch || choice.Status == fetchFailed && choice.Number == 0:
+		case !choice.KeyHasDigest || choice.KeyReplacementCount != 0:
 			keys = append(keys, GetChoiceKey(clusterID, transactionID, choice))
+		case wasRestored:
+			firstKey := signing.NewIdempotencyKey(clusterID, transactionID, choice.Operation, choice.FetchId)
+			ambiguous = append(ambiguous, restoration.NewAmbiguousKey(GetChoiceKey(clusterID, transactionID, choice), firstKey))
 		}
 	}
-	return keys
+	return keys, ambiguous
 }

@@ -101,9 +101,13 @@ func (s *State) ResendReadOnlyRequests() {
 func (s *State) HoldSourceRequests() {
 	s.visitPendingFetches(s.holdSourceRequest)
 	s.transactions.FlushRecords()
-	s.transactions.ScanRecords(func(t *Transaction) {
-		s.restoration.RecordAnsweredKeys(ListAnsweredKeys(s.catalog.GetClusterID(), t.Id, t.Record))
-	})
+	s.transactions.ScanRecords(s.recordAnsweredKeys)
+}
+
+func (s *State) recordAnsweredKeys(t *Transaction) {
+	keys, ambiguous := ListAnsweredKeys(s.catalog.GetClusterID(), t.Id, t.Record, s.restoration.HasOrphans())
+	s.restoration.RecordAnsweredKeys(keys)
+	s.restoration.RecordReplacedKeys(ambiguous)
 }
 
 // HoldUnrepeatableRequests follows an exact restore, which knows every request that the source may have sent. A leader repeats

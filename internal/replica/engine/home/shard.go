@@ -79,7 +79,7 @@ func (s *State) AdoptTransaction(row *exportpb.Transaction) *holds.Participation
 				s.holdSourceRequest(t, pending)
 			}
 		}
-		s.restoration.RecordAnsweredKeys(ListAnsweredKeys(s.catalog.GetClusterID(), t.Id, t.Record))
+		s.recordAnsweredKeys(t)
 	}
 	if t.Runnable || t.getSummary().needsLeader {
 		s.stalled.Insert(t.Number)

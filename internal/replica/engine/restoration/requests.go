@@ -33,10 +33,7 @@ func listBodyHashes(set *tables.Set[hashedText], key string) (bodyHashes []uint6
 // RecordAnsweredKeys lets a service's list begin before the backup, as it must to be complete.
 func (s *State) RecordAnsweredKeys(keys []string) {
 	for _, key := range keys {
-		// After an earlier restore, the answer under a key may be the reply to another request.
-		if len(listBodyHashes(&s.sourceRequests, key))+len(listBodyHashes(&s.orphans, key)) == 0 {
-			s.sourceRequests.Insert(newTextItem(key, signing.BodyHashInBackup))
-		}
+		s.recordAnsweredKey(xxh3.HashString128(key))
 	}
 }
 

@@ -313,7 +313,9 @@ func (c *cluster) applyEncoded(g *group, encoded []byte) (*enginepb.Entry, *engi
 		var audit historypb.Audit
 		testkit.RequireNoError(c, audit.UnmarshalVT(block.Audits[index]))
 		c.outcomes[outcome.Id] = cmp.Or(outcome.ErrorCode, committed)
-		c.answeredKeys = append(c.answeredKeys, engine.ListAnsweredKeys(clusterID, outcome.Id, audit.Record)...)
+		history := engine.RestoreOptions{OriginClusterID: clusterID, AnsweredKeys: c.answeredKeys}
+		history.AddAnsweredKeys(outcome.Id, audit.Record)
+		c.answeredKeys = history.AnsweredKeys
 	}
 	return entry, result
 }
