@@ -533,6 +533,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A cached execution outlived two migrations](stale-execution-after-migration.md)
 - [A deposed leader served the later pages of a list](stale-later-page.md)
 - [Idle requests made a node refuse all writes and reads](stalled-requests.md)
+- [A statement about a throttled request covered the retry that paid](statement-about-a-throttled-request.md)
 - [A renewal made a healthy cluster look unavailable](status-after-renewal.md)
 - [The status did not name a replica that a commit had just skipped](status-misses-skipped-replica.md)
 - [A cluster that was already down paid again before it could be paused](stopped-cluster-cannot-be-paused.md)

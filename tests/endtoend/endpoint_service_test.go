@@ -34,10 +34,10 @@ func (s *scriptedService) ServeHTTP(response http.ResponseWriter, request *http.
 		panic(http.ErrAbortHandler)
 	}
 	s.mutex.Lock()
-	index := min(len(s.requestTimes[id]), len(s.scripts[id])-1)
+	handler := s.scripts[id][min(len(s.requestTimes[id]), len(s.scripts[id])-1)]
 	s.requestTimes[id] = append(s.requestTimes[id], time.Now())
 	s.mutex.Unlock()
-	s.scripts[id][index](response, request)
+	handler(response, request)
 }
 
 func (s *scriptedService) getRequestTimes(id string) []time.Time {

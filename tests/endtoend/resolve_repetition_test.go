@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -112,6 +113,48 @@ func TestStatementOfNoEffectCoversNoLaterRetry(t *testing.T) {
 			t.Errorf("%s: the service has got %d requests, expected the %d before the hold", id, count, requestCount)
 		}
 	}
+}
+
+func TestStatementAboutAThrottledRequestCoversNoLaterAttempt(t *testing.T) {
+	t.Parallel()
+	var isThrottled atomic.Bool
+	isThrottled.Store(true)
+	service := newScriptedService(map[string][]http.HandlerFunc{"payee": {func(response http.ResponseWriter, _ *http.Request) {
+		response.WriteHeader(map[bool]int{true: http.StatusTooManyRequests, false: http.StatusBadGateway}[isThrottled.Load()])
+	}}})
+	c := startFetchCluster(t, service, time.Minute)
+	c.startAll(client.StartRequest{ID: "payment", Program: "pay", Input: []string{"payee"}})
+	c.waitForCondition("the request is repeated", func() bool { return len(service.getRequestTimes("payee")) > 1 })
+	description, err := c.client.DescribeTransaction(c.ctx, "payment")
+	testkit.RequireNoError(t, err)
+	attempt := description.Waits[0].GetFetch().GetAttempt()
+	isThrottled.Store(false)
+	held := c.waitForHeldAttempt("payment", client.UnresolvedRequest{})
+	c.requireCommand(false, "has made another attempt", "tx", "resolve", "payment", "--attempt", attempt, "--failed")
+	c.requireCommand(false, "has made another attempt", "tx", "resolve", "payment", "--failed")
+	c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", "payment", "--attempt", attempt, "--key", held.Key, "--reply", `{"price":7}`)
+	c.checkFetchResult("payment", "total 7")
+}
+
+func TestEndedRetriesRaiseTheAlarmAndResumeAfterSend(t *testing.T) {
+	t.Parallel()
+	service := newScriptedService(map[string][]http.HandlerFunc{"payment": newReplies(http.StatusGatewayTimeout)})
+	c := startFetchCluster(t, service, time.Minute)
+	c.startAll(client.StartRequest{ID: "payment", Program: "call", Input: map[string]any{"Endpoint": "idempotent", "ForbidsAbort": true}})
+	statement := client.Resolution{TransactionID: "payment", Key: c.waitForUnresolvedKeys(1)["payment"], Action: client.ResolveFailed}
+	c.waitForCondition("the retries have ended", func() bool {
+		return strings.Contains(fmt.Sprint(c.client.Resolve(c.ctx, statement)), "now holds it")
+	})
+	held := c.waitForHeldAttempt("payment", client.UnresolvedRequest{})
+	c.waitForCondition("the leader has the alarm", func() bool {
+		status, err := c.client.GetClusterStatus(c.ctx)
+		return err == nil && strings.Contains(status.String(), "unresolved_request")
+	})
+	service.mutex.Lock()
+	service.scripts["payment"] = newReplies(http.StatusOK)
+	service.mutex.Unlock()
+	c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", "payment", "--attempt", held.Attempt, "--send")
+	c.checkFetchResult("payment", "price 7")
 }
 
 func TestOperatorsCallHasTheEffectThatItReports(t *testing.T) {

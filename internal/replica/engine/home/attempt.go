@@ -17,11 +17,17 @@ import (
 // An operator who states that a request had no effect lets its key be sent again: by RESOLUTION_ACTION_SEND, or by the
 // program's retry after a failure without a status. The statement says nothing about that later attempt, so a resolution
 // applies to one attempt only. Nor does it cover an automatic retry that has followed the operator's look-up. So it
-// applies to a request with such retries only once that is held, and under an ID that was not listed before.
+// applies to a request with such retries only once that is held, and under an ID that was not listed before. Any other request
+// is repeated only while it is unprocessed, and gets a new ID with the attempt that ends this.
 
 // GetAttemptID identifies the present attempt of pending, a fetch of t.
 func (s *State) GetAttemptID(t *Transaction, pending *enginepb.PendingOperation) string {
-	return s.deriveAttemptID(t, pending, hasAutomaticRetries(pending) && pending.Fetch.Hold != nil)
+	return s.deriveAttemptID(t, pending, hasEndedRetries(pending))
+}
+
+// hasEndedRetries reports whether pending may have been processed, and gets no further attempt without an operator.
+func hasEndedRetries(pending *enginepb.PendingOperation) bool {
+	return pending.Fetch.GetMayBeProcessed() && (pending.Fetch.Hold != nil || !pending.Fetch.WasIdempotent)
 }
 
 func (s *State) deriveAttemptID(t *Transaction, pending *enginepb.PendingOperation, haveRetriesEnded bool) string {
@@ -53,7 +59,8 @@ func (s *State) concernsPresentAttempt(t *Transaction, pending *enginepb.Pending
 		return true
 	case !permitsKeyReuse(resolution):
 		return resolution.Attempt == "" || resolution.Attempt == s.deriveAttemptID(t, pending, false)
-	case resolution.Attempt != "" || hasAutomaticRetries(pending) && pending.Fetch.Hold != nil:
+	case resolution.Attempt != "",
+		hasEndedRetries(pending) && !isHeldByRestore(pending) && (pending.Fetch.WasIdempotent || pending.Fetch.ClaimCount > 1):
 		return false
 	}
 	return pending.Fetch.SendCallId == 0 && !containsChoice(t, func(choice *programpb.Choice) bool {

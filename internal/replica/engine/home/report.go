@@ -21,7 +21,7 @@ type TransactionReport struct {
 	Fetches, Claimed []Fetch
 	// EndedFetches lists the fetches that are no longer pending.
 	EndedFetches []Fetch
-	// ResumedFetches lists the pending fetches that a move has brought, or has kept from changing.
+	// ResumedFetches lists the pending fetches that a move has brought or has kept from changing, and those that a resolution has held.
 	ResumedFetches []Fetch
 	// Replays lists the transactions that each replica replays and attests, in the same order everywhere.
 	Replays []*Transaction

@@ -96,6 +96,7 @@ func (s *State) resolveFetch(t *Transaction, pending *enginepb.PendingOperation,
 		s.sendHeldRequest(t, pending)
 	case permitsKeyReuse(resolution) && hasAutomaticRetries(pending) && pending.Fetch.Hold == nil:
 		pending.Fetch.Hold = &enginepb.RequestHold{Detail: "an operator has ended its retries"}
+		s.reportFetch(&s.report.ResumedFetches, t, pending)
 		s.scheduleReview(t)
 		return ResolutionRetriesEnded
 	default:
