@@ -348,6 +348,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A failed group's expired waits delay each message of their key](expired-waits-delay-messages.md)
 - [One ReadExport stopped a group for good](export-timestamp-overflow.md)
 - [An extension beside the start was acknowledged without an effect](extension-beside-start.md)
+- [An extension succeeded, but the old deadline aborted](extension-within-a-margin.md)
 - [One failed link between two leaders stopped all commits across their groups](failed-link-between-leaders.md)
 - [One fast clock disabled the retries of idempotent fetches](fast-clock-ended-key-retention.md)
 - [A fast step waited until the slow steps of its batch had ended](fast-steps-behind-suspects.md)

@@ -34,6 +34,33 @@ func TestMonotonicTimerEndsTTLWithMargin(t *testing.T) {
 	}
 }
 
+func TestExtensionWithinTheMarginOutlastsTheMonotonicTimer(t *testing.T) {
+	const duration, margin = 5 * second, 7200 * second
+	for name, test := range map[string]struct {
+		deadline, timeJump, elapsedTime int64
+		expected                        string
+	}{
+		"later deadline":    {deadline: margin / 2, elapsedTime: 2 * duration},
+		"earlier deadline":  {deadline: duration / 2, elapsedTime: 2 * duration, expected: abortcode.Deadline},
+		"lagging log time":  {deadline: margin / 2, timeJump: margin},
+		"end of the margin": {deadline: margin / 2, timeJump: margin + 2*duration, expected: abortcode.Deadline},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			c.checksInvariants = true
+			c.depositFunds("shipper", 100)
+			c.next[0].LatestTime = c.time + margin
+			c.startContract("contract", "shipper", "", duration)
+			c.runUntilIdle()
+			c.next[0].DeadlineChanges = []*enginepb.DeadlineChange{{TransactionId: "contract", Deadline: c.time + test.deadline}}
+			c.runUntilIdle()
+			c.time, c.next[0].ElapsedTime = c.time+test.timeJump, test.elapsedTime
+			c.runUntilIdle()
+			c.requireOutcome("contract", test.expected)
+		})
+	}
+}
+
 // The SDK produces neither step, but an executable is free to.
 func TestInvalidTimeoutsWithMarginDoNotStopReplica(t *testing.T) {
 	newSleep := func(id uint32, timeout int64) *programpb.Operation {

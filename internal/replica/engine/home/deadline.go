@@ -49,7 +49,11 @@ func (s *State) extendRetention(t *Transaction, timeoutTime int64) {
 
 // ExtendsDeadline reports whether a DeadlineChange to deadline, or to none for zero, would change t.
 func (s *State) ExtendsDeadline(t *Transaction, deadline int64) bool {
-	return t.HasDeadline() && (deadline == 0 || deadline > max(s.GetTimerTime(), cmp.Or(t.MissedDeadline, t.GetDeadline())))
+	presentDeadline := cmp.Or(t.MissedDeadline, t.GetDeadline())
+	if due := s.timers.FindDueTime(timers.New(presentDeadline, timers.Deadline, 0, t.Number)); due.MonotonicTime != 0 {
+		presentDeadline = min(presentDeadline, s.GetTimerTime()+s.GetDelay(due))
+	}
+	return t.HasDeadline() && (deadline == 0 || deadline > max(s.GetTimerTime(), presentDeadline))
 }
 
 // ApplyDeadlineChange also ends the cancellation that a missed deadline has begun.
@@ -62,6 +66,9 @@ func (s *State) ApplyDeadlineChange(change *enginepb.DeadlineChange) {
 	if t.MissedDeadline != 0 {
 		t.MissedDeadline = 0
 		s.Root.OverdueTransactionCount--
+	} else if deadline != 0 {
+		// The margin stays, because the log time may jump beyond deadline before the monotonic timer would have fired.
+		deadline = max(deadline, t.GetDeadline())
 	}
 	s.catalog.IndexStart(&t.Transaction, -1)
 	if deadline == 0 {
