@@ -471,6 +471,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A start that is repeated after a restore sends its request again](repeated-start-after-restore.md)
 - [A late repeated start paid twice after the restore of an older backup](repeated-start-after-version-3-restore.md)
 - [Fault tests that were changed after they failed](replaced-fault-tests.md)
+- [A map value that derived from a lost one was served as right](replaced-keys-were-not-quarantined.md)
 - [A replacement key had been processed](replacement-key-was-processed.md)
 - [An audit failed, and a restore reported an orphan, for a replacement key](replacement-keys-in-audits-and-restores.md)
 - [The replay check missed the last acknowledged entries](replay-check-missed-last-entries.md)

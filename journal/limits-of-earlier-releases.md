@@ -1,7 +1,7 @@
 # What a node cannot fix for earlier executables and lost map values
 
 These were examined by reading. Nothing was built. A rebuild and a migration remove the first three.
-Later attempts [fixed the third, and the first from worker protocol 2](earlier-sdk-aborts-after-payment.md).
+Later attempts [fixed the third, and the first from worker protocol 2](earlier-sdk-aborts-after-payment.md), and [the fourth](replaced-keys-were-not-quarantined.md).
 
 | Limit | Could a node fix it? |
 |---|---|

@@ -133,6 +133,32 @@ func TestLostValuesOfFormat3GiveNoWrongResult(t *testing.T) {
 	restored.requireCommand(true, strings.Repeat("x", 200), "tx", "read", "--map", "orders", "in-snapshot")
 }
 
+func TestConversionQuarantinesAKeyThatWasWrittenAfterItsLoss(t *testing.T) {
+	t.Parallel()
+	config := localcluster.Config{GroupCount: 2}
+	h := startEarlierCluster(t, previousrelease.Version3, config, "orders")
+	// The last writer of each key reads nothing instead of 200 bytes. One of them is in the key's group, and one is not.
+	keys := []string{"first", "second"}
+	for distance, key := range keys {
+		home := (keyspace.GetOwner(keyspace.NewAddress(keyspace.Map, "orders", key), config.GroupCount) + distance) % config.GroupCount
+		for _, length := range []int{300, 10, 200, 20} {
+			id := fmt.Sprint(key, length)
+			for keyspace.GetHome(id, config.GroupCount) != home {
+				id += "x"
+			}
+			h.startTransaction(id, "access", orderAccess{Key: key, Length: length})
+			h.requireOutcome(id, "")
+		}
+	}
+	backupDirectory := upgradeHarness{harness: h.harness}.createBackupWith(h.previousPath)
+	h.restartAllNodes()
+	h.requireCommand(true, "2 keys are quarantined", "cluster", "upgrade", "--to=6")
+	h.requireQuarantine(keys...)
+	h.cluster.Stop()
+	restored, _ := startRestoredCluster(t, backupDirectory, config)
+	restored.requireQuarantine(keys...)
+}
+
 func TestNoListingShowsAQuarantinedCounter(t *testing.T) {
 	t.Parallel()
 	h := startEarlierCluster(t, previousrelease.Version4, localcluster.Config{GroupCount: 1}, "program")

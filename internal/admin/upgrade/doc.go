@@ -27,7 +27,7 @@
 //
 //   - confirmed, counter_restored: The backup's history proves the value; no.
 //   - replaced: A transaction has written or deleted the key after the loss, perhaps after a wrong read. other_value is
-//     the lost one; no.
+//     the lost one; yes.
 //   - restored: The key has its lost value again, but may have been deleted since; yes.
 //   - ambiguous: The order of the key's values is unknown; yes.
 //   - name_lost: The first byte of the map's name is unknown; in each declared map that fits.

@@ -13,7 +13,7 @@ type Bridge struct {
 
 var (
 	// Bridge4 opens the format versions 2 to 4.
-	Bridge4 = Bridge{4, "reprise-format4", "9ddd894c3c969d955a291a56c0cda4d0b89bceb1", "REPRISE_SUCCESSOR"}
+	Bridge4 = Bridge{4, "reprise-format4", "cb5f689a2594267be17df9db6130767b91cb5c05", "REPRISE_SUCCESSOR"}
 	// Bridge5 opens format version 5.
 	Bridge5 = Bridge{5, "reprise-format5", "8b166ddcc8fab449934fc4acdd128c69a4706c11", "REPRISE_FORMAT5_SUCCESSOR"}
 	// Bridges has all of them.
