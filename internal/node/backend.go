@@ -122,5 +122,8 @@ func (b backend) Read(ctx context.Context, request *reprisev1.ReadRequest) (*rep
 }
 
 func (b backend) FindName(ctx context.Context, request *reprisev1.FindNameRequest) (bool, error) {
-	return callHandler(ctx, b.node, notLeader, replicaapi.FindName, request)
+	// The search for an unknown name visits every shard.
+	return limitQuery(ctx, b.nameLimiter, 1, func(func()) (bool, error) {
+		return callHandler(context.WithoutCancel(ctx), b.node, notLeader, replicaapi.FindName, request)
+	})
 }

@@ -79,7 +79,7 @@ type node struct {
 	// upgradeCommit is nil unless this data directory has seen an upgrade.
 	upgradeCommit *reprisev1.UpgradeCommit
 	// These are arguments of limitQuery.
-	lookupLimiter, readLimiter queryLimiter
+	lookupLimiter, readLimiter, nameLimiter queryLimiter
 	// isShardMapStored belongs to the goroutine that runs the instances.
 	isShardMapStored bool
 	acceptance       acceptance
@@ -124,7 +124,8 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	}
 	n := &node{
 		config: config, upgradeCommit: readUpgradeCommit(config.DataDirectory, formatversion.Latest),
-		lookupLimiter: newQueryLimiter(maxPendingLookupIDs), readLimiter: newQueryLimiter(maxPendingReadKeys), initializationRequests: make(chan initializationRequest),
+		lookupLimiter: newQueryLimiter(maxPendingLookupIDs), readLimiter: newQueryLimiter(maxPendingReadKeys),
+		nameLimiter: newQueryLimiter(maxPendingNameSearches), initializationRequests: make(chan initializationRequest),
 	}
 	n.isShardMapStored, err = checkStoredShardMap(config)
 	if err != nil {

@@ -13,8 +13,9 @@ import (
 
 const (
 	// These bound the IDs of the look-ups, and the keys of the reads, that a replica has not answered.
-	maxPendingLookupIDs = 1 << 16
-	maxPendingReadKeys  = 2 * limits.MaxReadKeys
+	maxPendingLookupIDs    = 1 << 16
+	maxPendingReadKeys     = 2 * limits.MaxReadKeys
+	maxPendingNameSearches = 16
 	// maxReadHoldTime is for how long a read that has begun counts, so that those of an unavailable group displace no others.
 	maxReadHoldTime = 250 * time.Millisecond
 )

@@ -105,7 +105,7 @@ func New(config Config) *Server {
 		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(config.Interceptors...),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(encodeContextErrors)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(encodeContextErrors), newPageLimiter()),
 	)
 	routes.Local, routes.LocalOnly = nil, false
 	table := &Routes{Router: routing.New(routes), HandlerOptions: options, mux: http.NewServeMux(), accessByPattern: map[string]access{}}
