@@ -396,6 +396,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [The losing case of a Select hid its message](losing-select-case.md)
 - [Thousands of waiting branches take quadratic time](many-waiting-branches.md)
 - [Map order through callbacks](map-order-through-callbacks.md)
+- [Messages to waiters filled all five disks](disk-reserve.md)
+- [Programs ignored the limits of the buffer, the outbox and the state](limits-for-programs.md)
 - [Admission ignored the node's memory](memory-limits.md)
 - [The message of a reported commit was not there yet](message-of-a-reported-commit.md)
 - [A migration during a payment let an undecodable reply abort](migration-during-a-payment.md)

@@ -86,6 +86,7 @@ SIGINT and SIGTERM stop the node in these steps, each with a time limit. A secon
 	flags.BoolVar(&options.config.EnableFaultInjection, "enable-fault-injection", false, `serve POST /debug/partition, whose body {"blocked_slots": [1, 2]} cuts the node off from those peers`)
 	flags.Var(durationtext.NewFlag(&options.config.InjectedRoundTrip, 0), "inject-round-trip", "for benchmarks: delay each message from a node by half of this")
 	flags.Var(durationtext.NewFlag(&options.config.InjectedSyncDelay, 0), "inject-fsync-delay", "for benchmarks: add this to each fsync")
+	flags.Int64Var(&options.config.InjectedDiskBytes, "inject-disk-bytes", 0, "for tests: assume a file system of this size that has only the data directory")
 	flags.BoolVar(&options.config.EnableProfiling, "enable-profiling", false, "serve Go profiles under /debug/pprof/")
 	flags.BoolVar(&options.config.AllowInsecureNetwork, "allow-insecure-network", false, "listen beyond loopback without --credentials, so that anyone who reaches the node can run code on it")
 	command.AddCommand(newNodeInitCommand(options), newNodeVouchCommand(options), newNodeReinstateCommand(options))

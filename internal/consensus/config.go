@@ -115,8 +115,8 @@ type Config struct {
 	SyncApplication func(done func(error))
 	// HasValidState reports whether a peer may discard its own data in favor of this node's. It is called on the state stage.
 	HasValidState func() bool
-	// SegmentBytes is wal.Config.SegmentBytes.
-	SegmentBytes int64
+	// SegmentBytes and DiskBytes are those of wal.Config.
+	SegmentBytes, DiskBytes int64
 	// HeartbeatInterval is two ticks. All timeouts are counted in ticks, so they stretch when the
 	// process is paused or starved of CPU.
 	HeartbeatInterval time.Duration

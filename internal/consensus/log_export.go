@@ -34,6 +34,17 @@ func (c *Client) RetainLogAfter(index uint64) {
 	c.postToNode(func() { c.node.snapshots.retainedIndex = &index })
 }
 
+// LimitLog makes a node that is short of disk space keep about maxBytes of log, whatever a follower or RetainLogAfter needs, and
+// replace its snapshot, which links deleted files, every few seconds. Zero ends that.
+func (c *Client) LimitLog(maxBytes int64) {
+	c.postToNode(func() {
+		c.node.snapshots.maxLogBytes = maxBytes
+		if maxBytes > 0 {
+			c.node.submitCleanup(c.node.log.RemoveSpareFiles)
+		}
+	})
+}
+
 // VerifyLatestSnapshot is called when a copy of a file has not had the checksum of its manifest. The node is rebuilt if its file
 // is damaged, and otherwise writes another snapshot.
 func (c *Client) VerifyLatestSnapshot() {

@@ -114,7 +114,7 @@ func openDirectory(config *Config, identity *consensuspb.Identity) (*durableStat
 	}
 	s.log, err = wal.Open(wal.Config{
 		FileSystem: config.FileSystem, Directory: path.Join(config.Directory, logDirectory),
-		SegmentBytes: config.SegmentBytes, AllowsUnsyncedTail: true,
+		SegmentBytes: config.SegmentBytes, DiskBytes: config.DiskBytes, AllowsUnsyncedTail: true,
 	})
 	if err != nil {
 		return nil, err

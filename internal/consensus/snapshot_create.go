@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,6 +48,9 @@ type snapshotState struct {
 	requestedIndex uint64
 	// retainedIndex, unless nil, is the argument of Client.RetainLogAfter.
 	retainedIndex *uint64
+	// maxLogBytes is the argument of Client.LimitLog. latestTick is when latest was set.
+	maxLogBytes int64
+	latestTick  int
 	// termEnds and termDigests are those of SnapshotManifest as of the applied entry.
 	termEnds    []*consensuspb.LogPosition
 	termDigests termDigests
@@ -81,8 +85,12 @@ func (n *Node) setLatestSnapshot(manifest *snapshot.Manifest) {
 	s.latest, s.latestBytes, s.isSuspect, s.fault = manifest, snapshot.GetTotalBytes(manifest), false, ""
 	s.latestCostBytes = snapshot.GetTotalBytes(snapshot.RemoveSegments(manifest))
 	s.latestCostBytes += (s.latestBytes - s.latestCostBytes) / segmentCostDivisor
-	s.unloadable = unloadableSnapshots{}
+	s.unloadable, s.latestTick = unloadableSnapshots{}, n.tickCount
 	s.jitterPercent = n.stage.Random().Int64N(51)
+}
+
+func (s *snapshotState) limitLogBytes(byteCount int64) int64 {
+	return min(byteCount, cmp.Or(s.maxLogBytes, byteCount))
 }
 
 func (s *snapshotState) addJitter(interval int64) int64 {
@@ -125,7 +133,10 @@ func (n *Node) tickSnapshots() {
 	if !s.isWriting && int64(n.readiness.applyDuration) >= s.addJitter(int64(maxApplyDuration)) {
 		n.requestSnapshot(n.readiness.appliedIndex)
 	}
-	isDue := appliedBytes >= s.addJitter(max(n.config.SnapshotLogBytes, s.latestCostBytes/3)) || s.isSuspect || s.latest.GetIndex() < s.requestedIndex
+	if !s.isWriting && s.maxLogBytes > 0 && n.tickCount-s.latestTick >= n.config.countTicks(maxApplyDuration) {
+		n.requestSnapshot(n.readiness.appliedIndex)
+	}
+	isDue := appliedBytes >= s.addJitter(s.limitLogBytes(max(n.config.SnapshotLogBytes, s.latestCostBytes/3))) || s.isSuspect || s.latest.GetIndex() < s.requestedIndex
 	if isDue && !s.isWriting && n.damageReason == "" {
 		n.startSnapshot()
 	}
@@ -208,12 +219,16 @@ func (n *Node) compactLog() {
 	}
 	index := n.getCompactionIndex()
 	// Small steps would free no segment.
-	if index < firstIndex || n.log.GetBytesAfter(firstIndex-1)-n.log.GetBytesAfter(index) < n.config.SnapshotLogBytes/4 {
+	if index < firstIndex || n.log.GetBytesAfter(firstIndex-1)-n.log.GetBytesAfter(index) < s.limitLogBytes(n.config.SnapshotLogBytes)/4 {
 		return
 	}
 	s.isCompacting = true
+	isShortOfSpace := s.maxLogBytes > 0
 	n.stage.Submit(platform.QueueSnapshot, func() func() {
 		err := n.log.Compact(index)
+		if isShortOfSpace {
+			err = errors.Join(err, n.log.RemoveSpareFiles())
+		}
 		return func() {
 			s.isCompacting = false
 			if err != nil {
@@ -240,6 +255,9 @@ func (n *Node) getCompactionIndex() uint64 {
 			index = min(index, max(lowestIndex, progress.Match))
 		}
 	})
+	if s.maxLogBytes > 0 {
+		index = max(index, n.findIndexByTailBytes(s.maxLogBytes))
+	}
 	return min(index, s.latest.Index)
 }
 

@@ -103,6 +103,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	defer workers.Close()
 
 	stages := n.connectStages(loop)
+	diskBytes, availableBytes := config.measureDiskSpace()
 	opened, err := replica.Open(replica.Config{
 		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: config.Topology.GetInitialGroupCount(),
 		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints), Fingerprints: fetcher.GetFingerprints(),
@@ -113,7 +114,7 @@ func (n *node) runInstance(ctx context.Context) error {
 		Fetcher:    n.metrics.MeasureFetcher(fetcher),
 		FileSystem: n.metrics.MeasureFileSystem(delaySyncs(config.InjectedSyncDelay, disk.OS{})), Directory: config.DataDirectory,
 		Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
-		DiskBytes:         getDiskBytes(config.DataDirectory),
+		DiskBytes:         int(diskBytes),
 		MemoryBytes:       int(getAvailableMemoryBytes()),
 		DataCacheBytes:    getDataCacheBytes(configured.settings.DataCacheBytes),
 		IsPreferredLeader: config.Topology.LeaderZone != "" && config.Topology.LeaderZone == n.getClusterAddresses().GetNode(config.Self).Zone,
@@ -129,6 +130,9 @@ func (n *node) runInstance(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if diskBytes > 0 {
+		loop.Post(func() { opened.SetDiskSpace(diskBytes, availableBytes) })
 	}
 	running := &instance{loop, opened}
 	watchers.Go(func() { n.followConfiguration(ctx, configured, fetcher, running) })

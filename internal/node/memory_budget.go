@@ -3,7 +3,6 @@ package node
 import (
 	"math"
 	"runtime/debug"
-	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -34,13 +33,4 @@ func getDataCacheBytes(configuredBytes int) int {
 		return configuredBytes
 	}
 	return max(datastore.DefaultCacheBytes, int(getAvailableMemoryBytes()/dataCacheDivisor))
-}
-
-// getDiskBytes returns the size of the file system of directory, or 0 if that is unknown.
-func getDiskBytes(directory string) int {
-	var fileSystem syscall.Statfs_t
-	if syscall.Statfs(directory, &fileSystem) != nil {
-		return 0
-	}
-	return int(fileSystem.Blocks) * int(fileSystem.Bsize)
 }

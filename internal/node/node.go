@@ -47,6 +47,8 @@ type Config struct {
 	// InjectedRoundTrip and InjectedSyncDelay imitate a slower network and disk in benchmarks. Each message from another
 	// node is delayed by half of the former, and each sync of a replica's file by the latter.
 	InjectedRoundTrip, InjectedSyncDelay time.Duration
+	// InjectedDiskBytes, if positive, imitates a file system of that size that has only DataDirectory. Writes beyond it succeed.
+	InjectedDiskBytes int64
 	// CredentialsDirectory, unless empty, holds the node's credentials. It turns on TLS and tokens.
 	CredentialsDirectory string
 	// ListenHost, unless empty, replaces the host of both own addresses for listening.
@@ -229,6 +231,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		heap.prefaultPages,
 		n.relaxMonitorThread,
 		n.reportStealTime,
+		n.reportDiskSpace,
 	} {
 		group.Go(func() error {
 			runTask(groupContext)

@@ -83,6 +83,10 @@ type Replica struct {
 	// unpostedFrames is confined to the scheduling stage.
 	unpostedFrames []receivedFrame
 
+	// diskSpace is immutable, and nil until SetDiskSpace. maxLogBytes is the last argument of consensus.Client.LimitLog.
+	diskSpace   *peerpb.DiskSpace
+	maxLogBytes int
+
 	isHeartbeatScheduled bool
 	directProposal       *directProposal
 }
@@ -144,7 +148,7 @@ func (r *Replica) openConsensus() (err error) {
 		ApplyEarly: r.applyEarly, MayApplyEarly: r.mayApplyEarly, ReportEarlyCommit: r.handleEarlyCommit,
 		VerifySnapshot: r.loader.verifySnapshot, HandleDamagedSegment: r.loader.rows.markIfCorrupt, HasValidState: r.hasValidState,
 		SyncApplication:  func(done func(error)) { r.history.Sync(done) },
-		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes,
+		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes, DiskBytes: int64(config.DiskBytes),
 	})
 	return err
 }

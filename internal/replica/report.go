@@ -168,7 +168,7 @@ func (r *Replica) listAlarms() (list alarmList) {
 	if status.IsHalted || isVoter(status.Role) && !status.IsReceivingSnapshot && status.Reason != "" {
 		list.addAlarm(alarmStorage, status.Reason)
 	} else {
-		list.addCause(alarmStorage, r.findStoreFault())
+		list.addCause(alarmStorage, cmp.Or(r.findStoreFault(), r.checkDiskSpace()))
 	}
 	return list
 }

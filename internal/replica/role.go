@@ -95,7 +95,7 @@ func (r *Replica) describeGroup() leader.GroupStatus {
 	status := leader.GroupStatus{
 		BackupSlot:         r.statuses.selectBackupSlot(r.replicator.listStoredDeployments()),
 		AttestationTimeout: r.configuration.getAttestationTimeout(), ExecutablePaths: r.replicator.getExecutablePaths(),
-		IsDistant: r.isDistant(),
+		IsDistant: r.isDistant(), DiskSpace: r.getMajorityDiskSpace(),
 	}
 	for slot := range status.Members {
 		status.Members[slot] = r.statuses.describeMember(slot)

@@ -74,7 +74,9 @@ type HomeCopy struct {
 	Number     uint64
 	Deployment DeploymentCopy
 	Fetches    map[uint32]fetches.Progress
-	// These four fields belong to Open. BlockingGroups has the group whose outbox blocks its step, if there is one.
+	// These five fields belong to Open. BlockingGroups has the group whose outbox blocks its step, if there is one, and
+	// StepRefusal the limit that does.
+	StepRefusal       string
 	BlockingGroups    []uint32
 	CancellationWaits engine.CancellationWaits
 	SentRequests      []*programpb.SentRequest
@@ -132,8 +134,10 @@ func (home *HomeCopy) addFinalAnswers(scheduler leader.Inspector) {
 // addProgress adds the fetches and the attestations of an open transaction.
 func (home *HomeCopy) addProgress(scheduler leader.Inspector) {
 	t, number := home.Open, home.Number
-	if group, exists := scheduler.FindBlockingGroup(number); exists {
-		home.BlockingGroups = []uint32{uint32(group)}
+	if blocker, exists := scheduler.FindBlocker(number); exists && blocker.Refusal == "" {
+		home.BlockingGroups = []uint32{uint32(blocker.Group)}
+	} else {
+		home.StepRefusal = blocker.Refusal
 	}
 	for _, operation := range t.Pending {
 		if engine.IsFetch(operation) {

@@ -83,6 +83,7 @@ func (r *Replica) sendStatus(slot int) {
 		Voter:             consensusStatus.VoterSlots&(1<<r.config.Self.Slot) != 0,
 		EchoDelay:         int64(r.statuses.getStatusAge(slot)),
 		AppliedIndex:      new(consensusStatus.AppliedIndex),
+		DiskSpace:         r.diskSpace,
 		AwaitsFullAudit:   r.confirmation.awaitsFullAudit(),
 	}
 	if r.IsServing() {

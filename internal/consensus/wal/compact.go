@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 )
@@ -97,6 +98,16 @@ func (l *Log) releaseSegmentsLocked(segments []*segment) (surplusFiles []uint64,
 		}
 	}
 	return surplusFiles, closeSegments(segments)
+}
+
+// RemoveSpareFiles frees the files that are kept for recycling, except the first, which a manifest whose write has failed may list.
+func (l *Log) RemoveSpareFiles() error {
+	l.manifestMutex.Lock()
+	keptCount := min(1, len(l.spareFiles))
+	surplusFiles := slices.Clone(l.spareFiles[keptCount:])
+	l.spareFiles = l.spareFiles[:keptCount]
+	l.manifestMutex.Unlock()
+	return l.removeFiles(surplusFiles)
 }
 
 func (l *Log) keepSpareFileLocked(fileNumber uint64) bool {

@@ -19,6 +19,9 @@ import (
 const (
 	// DefaultSegmentBytes applies if Config.SegmentBytes is 0.
 	DefaultSegmentBytes = 64 << 20
+	// A file system has room for minSegmentCount segments of the default size, down to minDefaultSegmentBytes.
+	minSegmentCount        = 64
+	minDefaultSegmentBytes = 1 << 20
 	// MaxSegmentBytes limits Config.SegmentBytes, and MaxAppendBytes the record of one Append.
 	// Together they keep offsets in a segment below 4 GiB.
 	MaxSegmentBytes = 1 << 30
@@ -35,6 +38,8 @@ type Config struct {
 	Directory string
 	// SegmentBytes is the size at which a segment is sealed. Its last record may end beyond that size.
 	SegmentBytes int64
+	// DiskBytes, unless it is zero, is the size of the file system. A small one lowers the default SegmentBytes.
+	DiskBytes int64
 	// AlignsToPages keeps an Append from modifying a page of 4 KiB that holds a synced record, since a power loss can
 	// destroy all of a physical sector that is being written. The default SegmentBytes implies it.
 	AlignsToPages bool

@@ -23,6 +23,9 @@ func Open(config Config) (*Log, error) {
 	}
 	if config.SegmentBytes == 0 {
 		config.SegmentBytes, config.AlignsToPages = DefaultSegmentBytes, true
+		if config.DiskBytes > 0 {
+			config.SegmentBytes = min(DefaultSegmentBytes, max(minDefaultSegmentBytes, roundUpToPage(config.DiskBytes/minSegmentCount)))
+		}
 	}
 	l := &Log{config: config}
 	if err := l.loadSegments(); err != nil {

@@ -225,6 +225,8 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 		switch {
 		case home.Open.AwaitsArchivedAbort:
 			wait.Description = "the archive's cut, which must have the abort of its parent"
+		case home.StepRefusal != "":
+			wait.Description = "capacity for its next step, because " + home.StepRefusal
 		case len(home.BlockingGroups) > 0:
 			wait.Groups = home.BlockingGroups
 			wait.Description = programtext.FormatGroups(wait.Groups) + " to acknowledge the outbox, because its next step names a key there"

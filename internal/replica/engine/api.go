@@ -24,6 +24,8 @@ import (
 // The types of the roles.
 type (
 	StepInspector        = progress.StepInspector
+	Growth               = progress.Growth
+	Addition             = progress.Addition
 	Data                 = core.Data
 	TransactionReference = core.TransactionReference
 	Change               = accounts.Change
@@ -87,6 +89,14 @@ func IsCompletion(encoded []byte) bool { return progress.IsCompletion(encoded) }
 func MeasureStep(encoded []byte) (itemCount int, startsChildren bool) {
 	return progress.MeasureStep(encoded)
 }
+
+// MeasureGrowth is [progress.MeasureGrowth].
+func MeasureGrowth(shardMap *keyspace.ShardMap, home int, encoded []byte) Growth {
+	return progress.MeasureGrowth(shardMap, home, encoded)
+}
+
+// HasChannelMessage is [progress.HasChannelMessage].
+func HasChannelMessage(record []byte) bool { return progress.HasChannelMessage(record) }
 
 // AppendChoice is [progress.AppendChoice].
 func AppendChoice(record []byte, choice *programpb.Choice) []byte {

@@ -35,6 +35,8 @@ type Usage struct {
 	// RecordBytes is the size of the records of all tables, including MessageBytes and OutboxBytes.
 	RecordBytes, MessageBytes, OutboxBytes int
 	MessageCount                           int
+	// ChildStartCount counts the starts that programs have requested, and that are not yet open.
+	ChildStartCount int
 	// DiskBytes and MessageDiskBytes are the parts of RecordBytes and MessageBytes that this replica does not have in memory.
 	DiskBytes, MessageDiskBytes int
 }
@@ -46,6 +48,7 @@ func (s *State) GetUsage() Usage {
 		OpenTransactionCount: s.home.GetOpenTransactionCount(),
 		ParticipationCount:   s.holds.GetParticipationCount() + s.home.GetParticipationCount(),
 		LeaderWorkCount:      s.home.GetLeaderWorkCount() + s.children.GetLeaderWorkCount(),
+		ChildStartCount:      s.children.GetLeaderWorkCount(),
 		MessageBytes:         s.channel.GetMessageBytes(),
 		RecordBytes:          s.registry.GetLiveByteCount(),
 		OutboxBytes:          s.exchange.GetOutboxBytes(),
@@ -215,6 +218,9 @@ func (s *State) ScanMessages(firstSequence uint64, maxCount, maxBytes int) (slic
 
 // GetBufferedBytes is [channel.State.GetBufferedBytes].
 func (s *State) GetBufferedBytes(sender string) int { return s.channel.GetBufferedBytes(sender) }
+
+// GetSourceBytes is [channel.State.GetSourceBytes].
+func (s *State) GetSourceBytes(address []byte) int { return s.channel.GetSourceBytes(address) }
 
 // HasMatchingWaiter is [channel.State.HasMatchingWaiter].
 func (s *State) HasMatchingWaiter(content *enginepb.MessageContent) bool {

@@ -87,6 +87,8 @@ type dispatcher struct {
 	backups       *proposals.BackupManager
 	archiveEpochs *proposals.ArchiveEpochs
 	congestion    *streams.CongestionControl
+	load          *admission.LoadMeter
+	gate          *admission.StepGate
 	inspector     *engine.StepInspector
 	lookahead     *steps.Lookahead
 	steps         *steps.Runner
@@ -128,6 +130,7 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 	d.congestion = streams.NewCongestionControl(d.state, c.Self.Group, c.Settings.MaxOutboxBytes)
 	d.inspector = engine.NewStepInspector(d.state.ShardMap, c.Self.Group)
 	d.lookahead = steps.NewLookahead(d.link, d.inspector)
+	d.createLimitComponents(c)
 	d.createExecutionComponents(c, initial.archive)
 	d.createEntryComponents(c, &initial)
 	d.monitors = d.newProgressMonitors()
@@ -142,11 +145,24 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 	return d
 }
 
+// createLimitComponents creates the components that compare the load with its limits.
+func (d *dispatcher) createLimitComponents(c DispatcherConfig) {
+	d.load = admission.NewLoadMeter(admission.LoadConfig{
+		Group: c.Self.Group, State: d.state, Proposals: d.proposals, Congestion: d.congestion,
+		MaxBacklog: c.Settings.MaxBacklog, Memory: c.MemoryLimits, GetStoreBacklog: func() int { return d.storeBacklog },
+		GetUndecidedCount: func() int { return d.collector.GetUndecidedCount() }, GetFetchCount: func() int { return d.fetches.GetJobCount() },
+	})
+	d.load.SetDiskSpace(d.status.DiskSpace)
+	d.gate = admission.NewStepGate(admission.StepGateConfig{
+		Group: c.Self.Group, Loop: d.stage, State: d.state, Link: d.link, Peers: d.peers, Load: d.load,
+	})
+}
+
 // createExecutionComponents creates the components that advance open transactions.
 func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetches.LedgerArchive) {
 	d.steps = steps.New(steps.Config{
 		State: d.state, Link: d.link, Tasks: d.tasks, Proposals: d.proposals, Congestion: d.congestion,
-		Lookahead: d.lookahead, MaxBacklog: c.Settings.MaxBacklog, Scheduler: d.scheduler,
+		Lookahead: d.lookahead, MaxBacklog: c.Settings.MaxBacklog, Scheduler: d.scheduler, Loop: d.stage, Gate: d.gate,
 		CountStartChecks: func() int { return d.admission.CountStartChecks() },
 	})
 	d.collector = attestation.NewCollector(attestation.CollectorConfig{
@@ -163,7 +179,7 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 		Fetcher: c.Fetcher, State: d.state, Outputs: d.outputs, Proposals: d.proposals,
 		Self: c.Self, Archive: archive, ArchiveLease: c.ArchiveLease,
 		PredictStep: func(t *stateview.Transaction) { d.steps.PredictStep(t, true) },
-		Tasks:       d.tasks, Link: d.link, SendFrame: d.peers.Send,
+		Tasks:       d.tasks, Link: d.link, SendFrame: d.peers.Send, GetMaxReplyCount: d.load.GetMaxReplyCount,
 	}, attestation.FetchGateConfig[*fetches.Job]{
 		Collector: d.collector, Outputs: d.outputs, Peers: d.peers,
 	})
@@ -175,24 +191,18 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 	d.chunks = streams.NewInbox(d.proposals, d.scheduler, d.steps.PredictAnswers)
 	d.streams = streams.New(streams.Config{
 		Loop: d.stage, State: d.state, Link: d.link, Peers: d.peers, Outputs: d.outputs,
-		Chunks: d.chunks,
+		Chunks: d.chunks, GetFreeBytes: d.gate.GetFreeBytes,
 	})
 }
 
 // createEntryComponents creates the components that decide, by the load, what else enters the log.
 func (d *dispatcher) createEntryComponents(c DispatcherConfig, initial *initialState) {
-	load := admission.NewLoadMeter(admission.LoadConfig{
-		Group: c.Self.Group, State: d.state, Proposals: d.proposals, Congestion: d.congestion,
-		MaxBacklog:        c.Settings.MaxBacklog,
-		GetUndecidedCount: d.collector.GetUndecidedCount, GetStoreBacklog: func() int { return d.storeBacklog },
-		GetFetchCount: d.fetches.GetJobCount, Memory: c.MemoryLimits,
-	})
 	d.admission = admission.New(admission.Config{
 		Self: c.Self, Term: d.term, Loop: d.stage, State: d.state, Link: d.link, History: initial.history, Tasks: d.tasks,
 		Outputs: d.outputs, Proposals: d.proposals, Steps: d.steps, Lookahead: d.lookahead,
 		Scheduler: d.scheduler, MaxBacklog: c.Settings.MaxBacklog, Refusals: initial.refusals,
 		GetTime: d.clock.GetTime, PredictBacklogAllowance: d.steps.PredictBacklogAllowance,
-		MeasureLoad: load.MeasureLoad, CheckCongestion: d.congestion.CheckStart,
+		MeasureLoad: d.load.MeasureLoad, CheckCongestion: d.congestion.CheckStart, Gate: d.gate,
 	})
 	d.resumer = &resumer{link: d.link, startSlice: d.startSlice, slots: d.scheduler.NewAllowance(scheduler.ClassBacklog, 1)}
 	d.allowances = proposals.NewAllowances(d.scheduler)
@@ -283,6 +293,7 @@ func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 	})
 	// The outboxes are measured before the entry's callbacks and admission, which may propose a step.
 	d.congestion.HandleApplied()
+	d.allowances.SetSpareDiskBytes(d.load.GetSpareDiskBytes(0))
 	// The proposer verifies that the entry is the oldest proposal before admission acknowledges its writes.
 	commitDelay := d.proposals.GetCommitDelay()
 	entry := d.proposer.HandleApplied(applied)
@@ -304,6 +315,7 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 		d.backups.ObserveEpoch(frame.BackupEpoch)
 		d.archiveEpochs.ObserveEpoch(frame.ArchiveEpoch)
 		d.streams.ReceiveFrame(from, frame, d.peers.LearnLeader(from, frame))
+		d.gate.ReceiveFrame(from.Group, frame)
 		return
 	}
 	if frame.Confirmation != nil && from != d.self {
@@ -335,6 +347,7 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 func (d *dispatcher) handleTick() {
 	now := d.stage.Now()
 	d.recentFetchCount = 0
+	d.gate.HandleTick(now, d.load.HandleTick(now))
 	d.endDueArchiveEpoch() // Its entry replaces that of an idle group.
 	d.proposer.HandleTick(now)
 	d.congestion.UpdateQueueDelays(d.streams.GetQueueDelay, d.scheduler.GetMaxWait(scheduler.ClassStart))

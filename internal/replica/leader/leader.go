@@ -90,6 +90,8 @@ type GroupStatus struct {
 	ExecutablePaths map[uint32]string
 	// IsDistant is the argument of proposals.Queue.SetDistant.
 	IsDistant bool
+	// DiskSpace is the argument of admission.LoadMeter.SetDiskSpace.
+	DiskSpace *peerpb.DiskSpace
 }
 
 // Leader is the part of a term's work that runs on the state stage. Its callbacks run there too.
@@ -244,6 +246,7 @@ func (l *Leader) UpdateGroupStatus() {
 		d.peers.SetShardMapDigest(shardMapDigest)
 		d.collector.SetAttestationTimeout(status.AttestationTimeout)
 		d.proposals.SetDistant(status.IsDistant)
+		d.load.SetDiskSpace(status.DiskSpace)
 		d.publishReport()
 	})
 }

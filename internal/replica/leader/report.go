@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
 	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
+	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
@@ -91,14 +92,14 @@ type Inspector struct {
 	Attestations *attestation.Collector
 	// GetFetchProgress returns the progress of a pending fetch.
 	GetFetchProgress func(stateview.FetchKey) fetches.Progress
-	// FindBlockingGroup is steps.Runner.FindBlockingGroup.
-	FindBlockingGroup func(number uint64) (group int, exists bool)
+	// FindBlocker is steps.Runner.FindBlocker.
+	FindBlocker func(number uint64) (blocker steps.Blocker, exists bool)
 }
 
 // InspectScheduler calls inspect on the scheduling stage, once that has handled the applied entries, and then done.
 func (l *Leader) InspectScheduler(inspect func(Inspector), done func()) {
 	callDispatcher(l, func(d *dispatcher, answer func(struct{})) {
-		inspect(Inspector{d.collector, d.fetches.GetProgress, d.steps.FindBlockingGroup})
+		inspect(Inspector{d.collector, d.fetches.GetProgress, d.steps.FindBlocker})
 		answer(struct{}{})
 	}, func(struct{}) { done() })
 }

@@ -1098,8 +1098,10 @@ type Start struct {
 	// The first step. Its transaction and record_hash are not set.
 	Step *Step `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
 	// See Transaction.
-	StartDigest   uint64 `protobuf:"fixed64,15,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
-	Annotations   []byte `protobuf:"bytes,7,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	StartDigest uint64 `protobuf:"fixed64,15,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
+	Annotations []byte `protobuf:"bytes,7,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	// The transaction opens without applying step, which has to wait at a limit.
+	DefersStep    bool `protobuf:"varint,8,opt,name=defers_step,json=defersStep,proto3" json:"defers_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1190,13 @@ func (x *Start) GetAnnotations() []byte {
 		return x.Annotations
 	}
 	return nil
+}
+
+func (x *Start) GetDefersStep() bool {
+	if x != nil {
+		return x.DefersStep
+	}
+	return false
 }
 
 // Message is a channel message or a publication from a client. The leader has established that the
@@ -2472,7 +2481,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"B\n" +
 	"\x0eAcknowledgment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf5\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x96\x02\n" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x14\n" +
@@ -2483,7 +2492,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"deployment\x12+\n" +
 	"\x04step\x18\x06 \x01(\v2\x17.reprise.engine.v1.StepR\x04step\x12!\n" +
 	"\fstart_digest\x18\x0f \x01(\x06R\vstartDigest\x12 \n" +
-	"\vannotations\x18\a \x01(\fR\vannotations\"\xe8\x01\n" +
+	"\vannotations\x18\a \x01(\fR\vannotations\x12\x1f\n" +
+	"\vdefers_step\x18\b \x01(\bR\n" +
+	"defersStep\"\xe8\x01\n" +
 	"\aMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x1c\n" +

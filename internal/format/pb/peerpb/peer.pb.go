@@ -74,6 +74,10 @@ type Frame struct {
 	IncompleteTransmission uint64 `protobuf:"varint,52,opt,name=incomplete_transmission,json=incompleteTransmission,proto3" json:"incomplete_transmission,omitempty"`
 	// Accompanies acknowledged_sequence: for how many microseconds the oldest chunk has waited for the sender's log.
 	QueueDelay *uint64 `protobuf:"varint,90,opt,name=queue_delay,json=queueDelay,proto3,oneof" json:"queue_delay,omitempty"`
+	// How many bytes the receiver's steps may add to the sender's group within a second, without a query.
+	FreeBytes       *int64           `protobuf:"zigzag64,91,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	CapacityQueries []*CapacityQuery `protobuf:"bytes,92,rep,name=capacity_queries,json=capacityQueries,proto3" json:"capacity_queries,omitempty"`
+	CapacityReplies []*CapacityReply `protobuf:"bytes,93,rep,name=capacity_replies,json=capacityReplies,proto3" json:"capacity_replies,omitempty"`
 	// Between the coordinator of a read and leaders.
 	ReadRequests []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
 	ReadReplies  []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
@@ -296,6 +300,27 @@ func (x *Frame) GetQueueDelay() uint64 {
 		return *x.QueueDelay
 	}
 	return 0
+}
+
+func (x *Frame) GetFreeBytes() int64 {
+	if x != nil && x.FreeBytes != nil {
+		return *x.FreeBytes
+	}
+	return 0
+}
+
+func (x *Frame) GetCapacityQueries() []*CapacityQuery {
+	if x != nil {
+		return x.CapacityQueries
+	}
+	return nil
+}
+
+func (x *Frame) GetCapacityReplies() []*CapacityReply {
+	if x != nil {
+		return x.CapacityReplies
+	}
+	return nil
 }
 
 func (x *Frame) GetReadRequests() []*ReadRequest {
@@ -557,7 +582,8 @@ type Status struct {
 	// The ID of the cluster whose restore has sealed the group's archive, or empty.
 	ArchiveSuccessor string `protobuf:"bytes,143,opt,name=archive_successor,json=archiveSuccessor,proto3" json:"archive_successor,omitempty"`
 	// The node is in the zone that should have the leader.
-	IsPreferredLeader bool `protobuf:"varint,100,opt,name=is_preferred_leader,json=isPreferredLeader,proto3" json:"is_preferred_leader,omitempty"`
+	IsPreferredLeader bool       `protobuf:"varint,100,opt,name=is_preferred_leader,json=isPreferredLeader,proto3" json:"is_preferred_leader,omitempty"`
+	DiskSpace         *DiskSpace `protobuf:"bytes,101,opt,name=disk_space,json=diskSpace,proto3" json:"disk_space,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -786,6 +812,13 @@ func (x *Status) GetIsPreferredLeader() bool {
 		return x.IsPreferredLeader
 	}
 	return false
+}
+
+func (x *Status) GetDiskSpace() *DiskSpace {
+	if x != nil {
+		return x.DiskSpace
+	}
+	return nil
 }
 
 type StateHash struct {
@@ -1683,7 +1716,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\x84\x0e\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/capacity.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xcd\x0f\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1715,7 +1748,11 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\rsent_sequence\x183 \x01(\x04R\fsentSequence\x127\n" +
 	"\x17incomplete_transmission\x184 \x01(\x04R\x16incompleteTransmission\x12$\n" +
 	"\vqueue_delay\x18Z \x01(\x04H\x03R\n" +
-	"queueDelay\x88\x01\x01\x12A\n" +
+	"queueDelay\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"free_bytes\x18[ \x01(\x12H\x04R\tfreeBytes\x88\x01\x01\x12I\n" +
+	"\x10capacity_queries\x18\\ \x03(\v2\x1e.reprise.peer.v1.CapacityQueryR\x0fcapacityQueries\x12I\n" +
+	"\x10capacity_replies\x18] \x03(\v2\x1e.reprise.peer.v1.CapacityReplyR\x0fcapacityReplies\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadReplies\x12J\n" +
 	"\x10deadlock_queries\x18\x87\x01 \x03(\v2\x1e.reprise.peer.v1.DeadlockQueryR\x0fdeadlockQueries\x12J\n" +
@@ -1724,7 +1761,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\f_leader_slotB\x14\n" +
 	"\x12_received_sequenceB\x13\n" +
 	"\x11_shard_map_digestB\x0e\n" +
-	"\f_queue_delay\"\xbe\x04\n" +
+	"\f_queue_delayB\r\n" +
+	"\v_free_bytes\"\xbe\x04\n" +
 	"\x06Packet\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
 	"\vdestination\x18\x02 \x01(\rR\vdestination\x12\x16\n" +
@@ -1744,7 +1782,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"ping_round\x18\x0e \x01(\x04R\tpingRound\x12!\n" +
 	"\fechoed_round\x18\x0f \x01(\x04R\vechoedRound\x124\n" +
-	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xfc\t\n" +
+	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xb7\n" +
+	"\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1776,7 +1815,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"archiveUrl\x12-\n" +
 	"\x12has_archive_record\x18\x8e\x01 \x01(\bR\x10hasArchiveRecord\x12,\n" +
 	"\x11archive_successor\x18\x8f\x01 \x01(\tR\x10archiveSuccessor\x12.\n" +
-	"\x13is_preferred_leader\x18d \x01(\bR\x11isPreferredLeaderB\x10\n" +
+	"\x13is_preferred_leader\x18d \x01(\bR\x11isPreferredLeader\x129\n" +
+	"\n" +
+	"disk_space\x18e \x01(\v2\x1a.reprise.peer.v1.DiskSpaceR\tdiskSpaceB\x10\n" +
 	"\x0e_applied_indexJ\x04\b4\x105J\x04\b5\x106\"I\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1889,9 +1930,12 @@ var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*AttemptCounts_Endpoint)(nil), // 15: reprise.peer.v1.AttemptCounts.Endpoint
 	(*enginepb.Chunk)(nil),         // 16: reprise.engine.v1.Chunk
 	(*archivepb.Point)(nil),        // 17: reprise.archive.v1.Point
-	(*DeadlockQuery)(nil),          // 18: reprise.peer.v1.DeadlockQuery
-	(*DeadlockReply)(nil),          // 19: reprise.peer.v1.DeadlockReply
-	(*enginepb.Configuration)(nil), // 20: reprise.engine.v1.Configuration
+	(*CapacityQuery)(nil),          // 18: reprise.peer.v1.CapacityQuery
+	(*CapacityReply)(nil),          // 19: reprise.peer.v1.CapacityReply
+	(*DeadlockQuery)(nil),          // 20: reprise.peer.v1.DeadlockQuery
+	(*DeadlockReply)(nil),          // 21: reprise.peer.v1.DeadlockReply
+	(*enginepb.Configuration)(nil), // 22: reprise.engine.v1.Configuration
+	(*DiskSpace)(nil),              // 23: reprise.peer.v1.DiskSpace
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
@@ -1906,21 +1950,24 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	13, // 9: reprise.peer.v1.Frame.attempt_counts:type_name -> reprise.peer.v1.AttemptCounts
 	16, // 10: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
 	17, // 11: reprise.peer.v1.Frame.archive_points:type_name -> reprise.archive.v1.Point
-	10, // 12: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	11, // 13: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	18, // 14: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
-	19, // 15: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
-	1,  // 16: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	3,  // 17: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	20, // 18: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	9,  // 19: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	15, // 20: reprise.peer.v1.AttemptCounts.endpoints:type_name -> reprise.peer.v1.AttemptCounts.Endpoint
-	12, // 21: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 12: reprise.peer.v1.Frame.capacity_queries:type_name -> reprise.peer.v1.CapacityQuery
+	19, // 13: reprise.peer.v1.Frame.capacity_replies:type_name -> reprise.peer.v1.CapacityReply
+	10, // 14: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	11, // 15: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	20, // 16: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
+	21, // 17: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
+	1,  // 18: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
+	3,  // 19: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	22, // 20: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	23, // 21: reprise.peer.v1.Status.disk_space:type_name -> reprise.peer.v1.DiskSpace
+	9,  // 22: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	15, // 23: reprise.peer.v1.AttemptCounts.endpoints:type_name -> reprise.peer.v1.AttemptCounts.Endpoint
+	12, // 24: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -1928,6 +1975,7 @@ func file_reprise_peer_v1_peer_proto_init() {
 	if File_reprise_peer_v1_peer_proto != nil {
 		return
 	}
+	file_reprise_peer_v1_capacity_proto_init()
 	file_reprise_peer_v1_deadlock_proto_init()
 	file_reprise_peer_v1_peer_proto_msgTypes[0].OneofWrappers = []any{}
 	file_reprise_peer_v1_peer_proto_msgTypes[2].OneofWrappers = []any{}

@@ -43,6 +43,7 @@ type BufferShare struct {
 	// Source names the channel or topic, and Retention is a result of DescribeRetention.
 	Source, Retention string
 	ByteCount         int
+	nameHash          uint64
 }
 
 // updateMessage adds m if sign is 1, and removes it if sign is -1.
@@ -66,6 +67,7 @@ func (x *bufferIndex) updateShare(m *StoredMessage, sign int) {
 		name, _ := keyspace.SplitAddress(address)
 		key.deployment = strings.Clone(key.deployment) // The original shares memory with the record.
 		share = &BufferShare{
+			nameHash:  key.nameHash,
 			Source:    fmt.Sprintf("%s %q", programtext.FormatAddressKind(address), name),
 			Retention: DescribeRetention(&enginepb.MessageRetention{Cause: key.cause, Group: key.group, Deployment: key.deployment}),
 		}
@@ -149,6 +151,17 @@ func (s *State) DeleteBufferedMessage(sequence uint64) {
 		s.setExpiryTime(m, min(m.ExpiryTime, s.GetTimerTime()))
 		s.startWakeUp(m) // It ends at once, and resumes the waiters that m has blocked.
 	}
+}
+
+// GetSourceBytes returns the size of the listed messages of the channel or topic of address.
+func (s *State) GetSourceBytes(address []byte) (byteCount int) {
+	nameHash := xxh3.Hash(keyspace.TrimKey(address))
+	for _, share := range s.listed.buffer.shares {
+		if share.nameHash == nameHash {
+			byteCount += share.ByteCount
+		}
+	}
+	return byteCount
 }
 
 // GetBufferedBytes returns the approximate size of the listed messages of sender.

@@ -54,6 +54,11 @@ func (s *State) startTransaction(start *enginepb.Start, step *progress.Step) uin
 			return t.Number
 		}
 	}
+	if start.DefersStep {
+		t.Runnable, t.CancellationDisabled = true, step.CancellationDisabled && !step.IsMalformed
+		s.reportRunnable(t)
+		return t.Number
+	}
 	s.advanceTransaction(t, start.Step.Failure, step)
 	return t.Number
 }

@@ -69,6 +69,7 @@ type Config struct {
 	MeasureLoad             func(Backlog) OverloadStatus
 	// CheckCongestion returns the refusal of a start with the given first step, or nil.
 	CheckCongestion func(firstStep *enginepb.Step) *request.Error
+	Gate            steps.Gate
 }
 
 // Controller holds the unfinished writes of a term.

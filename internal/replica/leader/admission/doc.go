@@ -26,11 +26,28 @@
 //   - Wait of this group's messages in another group: 100 ms; Starts whose first step names that group.
 //   - Transactions that wait for a verdict: max_backlog; Starts.
 //   - Replicated state in memory, plus 1 KiB per pending fetch: 1/4 of the memory, at most 8 GiB; Starts.
-//   - Replicated state on disk: 1/6 of the file system, at most 64 GiB; Starts.
+//   - Replicated state on disk: 1/6 of the file system, at most 64 GiB; Starts. At twice either limit of the state, messages
+//     above 1 KiB.
+//   - Free space on the disks of a majority: one margin above the reserve of disk_space.go; Starts, and messages above 1 KiB. At
+//     the reserve, all messages.
 //   - Buffered messages and publications: One per KiB of memory, and 1/32 of the file system up to 12 GiB; at least 1/16
-//     of the memory up to 1 GiB; Those without a matching waiter in the key's group, if their sender has 1/16 of the limit
-//     buffered; for a key with a subscriber, from 1.5 times the limit. At twice the limit, those of every sender.
+//     of the memory up to 1 GiB and 1/24 of the file system; Those without a matching waiter in the key's group, if their sender has
+//     1/16 of the limit buffered; for a key with a subscriber, from 1.5 times the limit, and then also with a waiter if the topic has 1/16.
+//     At twice the limit, those of every sender.
+//   - Outbox to a group: max_outbox_bytes; Starts whose first step names that group. At eight times the limit, the publications
+//     to which it subscribes.
 //   - Unanswered writes; uncommitted entries; unwritten history and data: 32 MiB; 16 MiB; 64 MiB; Starts, and at twice the
 //     limit all writes.
 //   - Age of the oldest uncommitted entry: 1 s; The same.
+//
+// StepGate applies the limits of the state, the disks, the buffer and the subscribers' outboxes to programs. A client's start is
+// refused for its first step, and any other step waits:
+//
+//   - Messages and publications wait where a client's would be refused, with a share for each sender on each channel or topic.
+//     A transaction that has received a channel's message has 1.5 times the limit, and a share of half the limit.
+//   - Starts wait at 1.5 times the limits of the state, if they add more than the parent's commit frees.
+//   - At the reserve of the disks, a step waits if it has over 1 KiB without an error, a start, a follow-up or a next stage. One
+//     of that size with any of those waits one margin earlier. Any other step that does not end its program waits half a margin later.
+//
+// Fetches and the tasks of the backlog slow down as the reserve nears, and wait at it.
 package admission

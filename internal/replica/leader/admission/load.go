@@ -2,8 +2,12 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
@@ -21,6 +25,8 @@ const (
 	resumptionFactor    = 2
 	// outboxFactor times the outbox limit refuses the publications to which the destination subscribes.
 	outboxFactor = 8
+	// A message or a step of up to maxSmallBytes adds about as much as a cancellation, and is refused last.
+	maxSmallBytes = 1 << 10
 )
 
 const messageBufferGauge = "bytes of buffered messages"
@@ -28,10 +34,12 @@ const messageBufferGauge = "bytes of buffered messages"
 // OverloadStatus holds the reason for refusing each kind of write at one moment. A nil error admits.
 type OverloadStatus struct {
 	start, resumption *request.Error
+	// largeMessage and smallMessage apply by maxSmallBytes, also to a message that matches a waiter.
+	largeMessage, smallMessage *request.Error
 	// maxStartCount, if positive, is the number of unfinished starts at which the limit of open transactions is reached.
 	maxStartCount int
 	// messageWithoutWaiter applies to a sender that has maxSenderBytes buffered, and subscribedPublication replaces it
-	// for a subscribed key. message applies to all senders. None applies to a message that matches a waiter.
+	// for a subscribed key. message applies to all senders. None applies to a channel's message that matches a waiter.
 	messageWithoutWaiter, subscribedPublication, message *request.Error
 	maxSenderBytes                                       int
 	// publications is nil, or holds for each group the refusal of a publication to which it subscribes.
@@ -42,7 +50,16 @@ type OverloadStatus struct {
 type messageUsage struct {
 	hasMatchingWaiter bool
 	subscribedGroups  []int
-	senderBytes       int
+	// sourceBytes covers all senders on the message's channel or topic.
+	senderBytes, sourceBytes int
+}
+
+// readMessageUsage runs on the state stage.
+func readMessageUsage(state *engine.State, content *enginepb.MessageContent) messageUsage {
+	return messageUsage{
+		hasMatchingWaiter: state.HasMatchingWaiter(content), subscribedGroups: state.ListSubscribedGroups(content.Address),
+		senderBytes: state.GetBufferedBytes(content.Sender), sourceBytes: state.GetSourceBytes(content.Address),
+	}
 }
 
 // needsMessageUsage reports whether checkMessage can return an error.
@@ -57,8 +74,8 @@ func (o *OverloadStatus) checkMessage(usage messageUsage) *request.Error {
 		}
 	}
 	switch {
-	case usage.hasMatchingWaiter:
-		return nil
+	case usage.hasMatchingWaiter && (len(usage.subscribedGroups) == 0 || usage.sourceBytes < o.maxSenderBytes):
+		return nil // A publication stays in the buffer, so a waiter does not exempt a topic that fills it.
 	case len(usage.subscribedGroups) == 0 && usage.senderBytes >= o.maxSenderBytes:
 		return o.messageWithoutWaiter
 	case o.subscribedPublication != nil && usage.senderBytes >= o.maxSenderBytes:
@@ -92,10 +109,67 @@ type LoadConfig struct {
 }
 
 // LoadMeter compares the backlogs of the leader with their limits.
-type LoadMeter struct{ LoadConfig }
+type LoadMeter struct {
+	LoadConfig
+	// diskSpace is nil if it is unknown.
+	diskSpace *peerpb.DiskSpace
+	// samples are from the beginnings of the previous window and the present one, which lasts until windowEndTime.
+	samples       [2]loadSample
+	windowEndTime time.Duration
+	grants        recentAmounts[grantKey]
+}
+
+type loadSample struct {
+	usage       engine.Usage
+	loggedBytes int
+}
 
 // NewLoadMeter returns a LoadMeter.
-func NewLoadMeter(config LoadConfig) *LoadMeter { return &LoadMeter{config} }
+func NewLoadMeter(config LoadConfig) *LoadMeter { return &LoadMeter{LoadConfig: config} }
+
+// SetDiskSpace takes the disk on which the group's majority depends, or nil.
+func (m *LoadMeter) SetDiskSpace(space *peerpb.DiskSpace) { m.diskSpace = space }
+
+// HandleTick must precede the first admission.
+func (m *LoadMeter) HandleTick(now time.Duration) (beginsWindow bool) {
+	if now < m.windowEndTime {
+		return false
+	}
+	sample := loadSample{m.State.Usage, m.Proposals.GetTotalBytes()}
+	if m.windowEndTime == 0 {
+		m.samples[1] = sample
+	}
+	m.samples, m.windowEndTime = [2]loadSample{m.samples[1], sample}, now+windowInterval
+	m.grants.beginWindow()
+	return true
+}
+
+// GetSpareDiskBytes returns the space above the reserve. It subtracts what diskSpace may not show yet, and what
+// admitted writes of unloggedBytes will take.
+func (m *LoadMeter) GetSpareDiskBytes(unloggedBytes int) int {
+	if m.diskSpace == nil {
+		return math.MaxInt
+	}
+	earlier := &m.samples[0]
+	return GetSpareDiskBytes(m.diskSpace, m.State.Usage) - max(0, m.State.Usage.RecordBytes-earlier.usage.RecordBytes) -
+		m.GetStoreBacklog() - diskBytesPerLogByte*(m.Proposals.GetTotalBytes()-earlier.loggedBytes+unloggedBytes)
+}
+
+// GetMaxReplyCount returns how many replies of the largest size fit above the reserve.
+func (m *LoadMeter) GetMaxReplyCount() int {
+	return max(0, m.GetSpareDiskBytes(0)/(diskBytesPerLogByte*limits.MaxPayloadBytes))
+}
+
+// checkDisk returns an error unless the disks have marginPercent of a margin above their reserve.
+func (m *LoadMeter) checkDisk(marginPercent, unloggedBytes int, scope request.Scope) *request.Error {
+	missingBytes := scaleDiskMargin(m.diskSpace, marginPercent) - m.GetSpareDiskBytes(unloggedBytes)
+	if missingBytes <= 0 {
+		return nil
+	}
+	availableBytes := int(m.diskSpace.AvailableBytes)
+	return request.NewOverloadError(scope, 0, "group %d is overloaded: its disks have %d bytes available, and the reserve is %d",
+		m.Group, availableBytes, availableBytes+missingBytes)
+}
 
 // MeasureLoad returns the refusals that apply now.
 func (m *LoadMeter) MeasureLoad(backlog Backlog) OverloadStatus {
@@ -106,33 +180,46 @@ func (m *LoadMeter) MeasureLoad(backlog Backlog) OverloadStatus {
 		{"bytes of unwritten history and data", m.GetStoreBacklog(), maxStoreBacklog},
 		{"milliseconds since the oldest uncommitted entry", commitDelayMs, int(maxCommitDelay.Milliseconds())},
 	}
-	messageLimit := m.Memory.getMessageLimit(usage)
-	status := OverloadStatus{
-		start:          m.checkGauges(1, queues...),
-		resumption:     m.checkGauges(resumptionFactor, queues...),
-		maxSenderBytes: messageLimit / senderDivisor,
-		maxStartCount:  m.Memory.transactionCount - usage.OpenTransactionCount,
+	status := m.checkMessageBuffer(usage.MessageBytes, m.Memory.getMessageLimit(usage))
+	status.start, status.resumption = m.checkGauges(1, queues...), m.checkGauges(resumptionFactor, queues...)
+	status.maxStartCount = m.Memory.transactionCount - usage.OpenTransactionCount
+	if m.Congestion.GetFreeOutboxBytes(outboxFactor) <= 0 {
+		status.publications = m.checkSubscribers(func(int) int { return 0 })
 	}
-	if m.Congestion.CheckLargestOutbox(outboxFactor) != nil {
-		for group := range m.State.Streams {
-			status.publications = append(status.publications, m.Congestion.CheckOutbox(group, outboxFactor))
-		}
-	}
-	status.messageWithoutWaiter, status.message = m.checkMessageBuffer(usage)
-	// This limit lies between the other two, so that one publisher leaves capacity for the other senders.
-	status.subscribedPublication = m.checkGauges(1,
-		gauge{messageBufferGauge, usage.MessageBytes, messageLimit * 3 / 2})
+	sizes := m.Memory.listStartGauges(usage, backlog.startCount, m.GetFetchCount())
 	if status.start == nil {
-		sizes := m.Memory.listStartGauges(usage, backlog.startCount, m.GetFetchCount())
-		status.start = cmp.Or(m.checkGauges(1, sizes[:]...),
+		status.start = cmp.Or(m.checkGauges(1, sizes[:]...), m.checkDisk(startMarginPercent, backlog.byteCount, request.ScopeClass),
 			m.checkGauges(1, gauge{"transactions waiting for a verdict", m.GetUndecidedCount(), m.MaxBacklog}))
+	}
+	status.smallMessage = m.checkDisk(0, backlog.byteCount, request.ScopeClass)
+	status.largeMessage = cmp.Or(m.checkGauges(resumptionFactor, sizes[1:]...), m.checkDisk(startMarginPercent, backlog.byteCount, request.ScopeWrite))
+	if status.largeMessage != nil {
+		status.largeMessage.Scope = request.ScopeWrite // The client's small messages need no pause.
 	}
 	return status
 }
 
-func (m *LoadMeter) checkMessageBuffer(usage engine.Usage) (withoutWaiter, withWaiter *request.Error) {
-	buffer := gauge{messageBufferGauge, usage.MessageBytes, m.Memory.getMessageLimit(usage)}
-	return m.checkGauges(1, buffer), m.checkGauges(resumptionFactor, buffer)
+// checkSubscribers returns OverloadStatus.publications. getAddedBytes counts as a part of each outbox.
+func (m *LoadMeter) checkSubscribers(getAddedBytes func(group int) int) (refusals []*request.Error) {
+	for group := range m.State.Streams {
+		if group == m.Group {
+			refusals = append(refusals, nil)
+		} else {
+			refusals = append(refusals, m.Congestion.CheckOutbox(group, outboxFactor, getAddedBytes(group)))
+		}
+	}
+	return refusals
+}
+
+// checkMessageBuffer returns a status with only the refusals of the buffer.
+func (m *LoadMeter) checkMessageBuffer(bufferedBytes, limit int) OverloadStatus {
+	buffer := gauge{messageBufferGauge, bufferedBytes, limit}
+	return OverloadStatus{
+		messageWithoutWaiter: m.checkGauges(1, buffer), message: m.checkGauges(resumptionFactor, buffer),
+		// This limit lies between the other two, so that one publisher leaves capacity for the other senders.
+		subscribedPublication: m.checkGauges(1, gauge{messageBufferGauge, bufferedBytes, limit * 3 / 2}),
+		maxSenderBytes:        limit / senderDivisor,
+	}
 }
 
 // checkGauges returns an error for the first of gauges that has reached factor times its limit.

@@ -135,11 +135,7 @@ func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
 		}
 	}
 	for i := 0; i < len(q.messages) && q.needsMessageUsages; i++ {
-		content := q.messages[i].Content
-		answer.messageUsages = append(answer.messageUsages, messageUsage{
-			hasMatchingWaiter: state.HasMatchingWaiter(content), senderBytes: state.GetBufferedBytes(content.Sender),
-			subscribedGroups: state.ListSubscribedGroups(content.Address),
-		})
+		answer.messageUsages = append(answer.messageUsages, readMessageUsage(state, q.messages[i].Content))
 	}
 	return answer
 }

@@ -61,6 +61,10 @@ func NewMemoryLimits(memoryBytes int) MemoryLimits {
 func (l MemoryLimits) AddDisk(diskBytes int) MemoryLimits {
 	diskBytes = min(diskBytes, maxStateDiskBytes*stateDiskDivisor)
 	l.stateDiskBytes, l.messageDiskBytes = diskBytes/stateDiskDivisor, diskBytes/messageDiskDivisor
+	if diskBytes > 0 {
+		// As in memory, a full buffer leaves room for starts.
+		l.messageBytes = min(l.messageBytes, l.stateDiskBytes*stateDivisor/messageDivisor)
+	}
 	return l
 }
 

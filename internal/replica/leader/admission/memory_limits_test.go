@@ -21,6 +21,10 @@ import (
 
 // measureMemoryLoad returns the load of an idle leader with the given memory usage.
 func measureMemoryLoad(limits MemoryLimits, usage engine.Usage, fetchCount int) OverloadStatus {
+	return newIdleMeter(limits, usage, fetchCount).MeasureLoad(Backlog{})
+}
+
+func newIdleMeter(limits MemoryLimits, usage engine.Usage, fetchCount int) *LoadMeter {
 	state, loop := &stateview.Summary{Usage: usage, Streams: make([]stateview.StreamPosition, 1)}, &leadertest.ManualLoop{}
 	getZero := func() int { return 0 }
 	return NewLoadMeter(LoadConfig{
@@ -28,7 +32,7 @@ func measureMemoryLoad(limits MemoryLimits, usage engine.Usage, fetchCount int) 
 		Proposals: proposals.NewQueue(loop, time.Millisecond), Congestion: streams.NewCongestionControl(state, 0, 1),
 		GetUndecidedCount: getZero, GetStoreBacklog: getZero,
 		GetFetchCount: func() int { return fetchCount },
-	}).MeasureLoad(Backlog{})
+	})
 }
 
 func TestMemoryShortageRaisesAlarmAndThenRefusesOnlyStarts(t *testing.T) {
@@ -154,7 +158,8 @@ func TestFullMessageBufferAdmitsPublicationForWaiterInOtherGroup(t *testing.T) {
 	}
 
 	for bufferedMiB, isRefused := range map[int]bool{2047: false, 2048: true} {
-		full.messageWithoutWaiter, full.message = NewLoadMeter(LoadConfig{Memory: NewMemoryLimits(0)}).checkMessageBuffer(engine.Usage{MessageBytes: bufferedMiB << 20})
+		buffer := measureMemoryLoad(NewMemoryLimits(0), engine.Usage{MessageBytes: bufferedMiB << 20}, 0)
+		full.messageWithoutWaiter, full.message = buffer.messageWithoutWaiter, buffer.message
 		refusal := getRefusal(0, full)
 		if (refusal != nil) != isRefused {
 			t.Errorf("at %d MiB the subscribed key has the refusal %v, expected one: %t", bufferedMiB, refusal, isRefused)

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -123,21 +125,33 @@ type Refusals struct {
 
 // checkWrite returns nil if r is nil or admits source.
 func (r *Refusals) checkWrite(source *request.Write) *request.Error {
-	switch {
+	switch isMessage := source.Kind == request.Send || source.Kind == request.Publication; {
 	case r == nil:
 	case source.Kind == request.Start && r.limits.start != nil:
 		return r.limits.start
 	case r.limits.resumption != nil:
 		return r.limits.resumption
+	case isMessage && r.limits.smallMessage != nil:
+		return r.limits.smallMessage
+	case isMessage && r.limits.largeMessage != nil && getContentBytes(source) > maxSmallBytes:
+		return r.limits.largeMessage
 	case r.queues != nil:
 		return r.queues[getQueueKey(source)]
 	}
 	return nil
 }
 
+func getContentBytes(source *request.Write) int {
+	byteCount := len(source.Payload.CBOR) + len(source.Payload.JSON)
+	for _, name := range slices.Sorted(maps.Keys(source.Attributes)) {
+		byteCount += len(name) + len(source.Attributes[name])
+	}
+	return byteCount
+}
+
 // isRefusing reports whether checkWrite refuses any write.
 func (r *Refusals) isRefusing() bool {
-	return r != nil && (r.limits.start != nil || r.limits.resumption != nil || r.queues != nil)
+	return r != nil && (r.limits.start != nil || r.limits.resumption != nil || r.limits.largeMessage != nil || r.queues != nil)
 }
 
 // renewRefusals withdraws the published refusals whose cause has ended.

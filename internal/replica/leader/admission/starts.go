@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"cmp"
+
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -105,18 +107,45 @@ func (a *Controller) executeFirstStep(w *write) {
 			w.rejectArgument("%s", result.Rejection)
 		}
 		steps.FillStep(start.Step, result)
-		if w.request != nil && w.refusal == nil {
-			w.refusal = a.CheckCongestion(start.Step)
-		}
-		a.predictNextStep(w, nil, start.Step)
+		a.checkStep(w, task, start.Step)
 	})
+}
+
+// checkStep continues the check that executeFirstStep has begun, after task has produced step.
+func (a *Controller) checkStep(w *write, task *programpb.Task, step *enginepb.Step) {
+	refusal := a.CheckCongestion(step)
+	if refusal != nil || !w.mayStart() || a.Gate.AdmitsUnchecked(step.Progress) ||
+		a.Gate.CheckStep(task, step.Progress, func(refusal *request.Error) { a.handleCheckedStep(w, task.Record, step, refusal) }) {
+		a.handleCheckedStep(w, task.Record, step, refusal)
+	}
+}
+
+// handleCheckedStep refuses only a client's start for its first step. steps.Runner repeats any other refused step, and lets it wait.
+func (a *Controller) handleCheckedStep(w *write, record []byte, step *enginepb.Step, refusal *request.Error) {
+	isFirst := step == w.start.Step
+	switch {
+	case refusal == nil:
+		if !isFirst {
+			w.predictedSteps = append(w.predictedSteps, step)
+		}
+		a.predictNextStep(w, record, step)
+		return
+	case isFirst && w.request != nil:
+		w.refusal = cmp.Or(w.refusal, refusal)
+	case isFirst:
+		w.start.DefersStep = true
+	}
+	a.completeCheck(w)
+}
+
+func (w *write) mayStart() bool {
+	return !w.isDuplicate && w.refusal == nil && w.rejection == nil && w.checkSequence == 0
 }
 
 // predictNextStep continues the check that executeFirstStep has begun, after step has run on record. The steps that
 // need no wait share the entry of their start, which saves a log round for each.
 func (a *Controller) predictNextStep(w *write, record []byte, step *enginepb.Step) {
-	mayStart := !w.isDuplicate && w.refusal == nil && w.rejection == nil && w.checkSequence == 0
-	if !mayStart || len(w.predictedSteps) == maxPredictedSteps || len(step.Progress) > maxPrecedingStepBytes {
+	if !w.mayStart() || len(w.predictedSteps) == maxPredictedSteps || len(step.Progress) > maxPrecedingStepBytes {
 		a.completeCheck(w)
 		return
 	}
@@ -139,12 +168,7 @@ func (a *Controller) executePredictedStep(w *write, record []byte) {
 	step.InputHash = engine.HashInput(start.Id, start.Program, start.Input)
 	a.runTask(w, start.Deployment, task, func(result *programpb.TaskResult) {
 		steps.FillStep(step, result)
-		if a.CheckCongestion(step) != nil {
-			a.completeCheck(w) // steps.Runner repeats the step, and blocks the transaction.
-			return
-		}
-		w.predictedSteps = append(w.predictedSteps, step)
-		a.predictNextStep(w, record, step)
+		a.checkStep(w, task, step)
 	})
 }
 

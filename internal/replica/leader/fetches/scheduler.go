@@ -29,6 +29,9 @@ const maxFetchRecordBytes = 32 << 20
 
 // Config holds the dependencies of a Scheduler.
 type Config struct {
+	// GetMaxReplyCount returns for how many replies the disks have room.
+	GetMaxReplyCount func() int
+
 	ClusterID string
 	Self      platform.NodeID
 	Tasks     *taskqueue.Queue
@@ -425,6 +428,7 @@ func (f *Scheduler) startJobs(queue *endpointQueue) {
 	}
 	// A request is claimed only for a free slot, because a claim delays a cancellation, and a crash makes its outcome unknown.
 	limits := f.getLimits(&endpoint)
+	limits.maxConcurrency = min(limits.maxConcurrency, f.GetMaxReplyCount())
 	if f.isClaimingPaused && !endpoint.ReadOnly {
 		limits.maxConcurrency = 0
 	}

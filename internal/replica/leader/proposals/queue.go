@@ -41,7 +41,9 @@ type Queue struct {
 	// replicationDelay is the time from the proposal of the last committed entry to its commit.
 	replicationDelay time.Duration
 	// queuedBytes covers open, sealed and unapplied.
-	queuedBytes   int
+	queuedBytes int
+	// appliedBytes covers the whole term.
+	appliedBytes  int
 	proposedCount uint64
 	// separate waits for flushSeparateCommands.
 	separate  []func()
@@ -177,7 +179,7 @@ func (q *Queue) handleApplied(appliedSeed []byte) (proposed *enginepb.Entry) {
 			appliedSeed, oldest.entry.Time, oldest.entry.RandomSeed))
 	}
 	q.committedCount--
-	q.queuedBytes -= oldest.byteCount
+	q.queuedBytes, q.appliedBytes = q.queuedBytes-oldest.byteCount, q.appliedBytes+oldest.byteCount
 	for _, callback := range oldest.callbacks {
 		callback(true)
 	}
@@ -215,6 +217,9 @@ func (q *Queue) GetProposalCounts() (waitingCount int, proposedCount uint64) {
 
 // GetQueuedBytes returns the size of the entries that are not yet applied.
 func (q *Queue) GetQueuedBytes() int { return q.queuedBytes }
+
+// GetTotalBytes returns the size of all entries of the term.
+func (q *Queue) GetTotalBytes() int { return q.appliedBytes + q.queuedBytes }
 
 // GetReplicationDelay returns the time that the last committed entry took to commit. It omits the wait for Apply.
 func (q *Queue) GetReplicationDelay() time.Duration { return q.replicationDelay }

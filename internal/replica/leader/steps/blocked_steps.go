@@ -16,11 +16,17 @@ const (
 	checkDivisor     = 8192
 )
 
-// blockedStep is a step that names a blocking group. It may have run on a record that was wrongly predicted.
+// Blocker is what a step waits for: the limit that Refusal names, or if that is empty, the outbox to Group.
+type Blocker struct {
+	Group   int
+	Refusal string
+}
+
+// blockedStep is a step with a Blocker. It may have run on a record that was wrongly predicted.
 type blockedStep struct {
 	deployment uint32
 	recordHash uint64
-	group      int
+	Blocker
 }
 
 func (s *Runner) blockTransaction(run *Run, group int) {
@@ -28,23 +34,24 @@ func (s *Runner) blockTransaction(run *Run, group int) {
 		s.blocked = append(s.blocked, fifo.Queue[uint64]{})
 	}
 	s.blocked[group].Push(run.transaction)
-	s.blockedSteps[run.transaction] = blockedStep{run.deployment, run.recordHash, group}
+	s.blockedSteps[run.transaction] = blockedStep{run.deployment, run.recordHash, Blocker{Group: group}}
 }
 
-// isBlocked reports whether the step on the record of t is known to name a blocking group.
+// isBlocked reports whether the step on the record of t is known to have a Blocker.
 func (s *Runner) isBlocked(t *stateview.Transaction) bool {
 	step, exists := s.blockedSteps[t.Number]
 	return exists && !t.IsPartial && step.deployment == t.Deployment && step.recordHash == t.HashRecord()
 }
 
-// FindBlockingGroup returns the group for which the step of the transaction with the given number waits.
-func (s *Runner) FindBlockingGroup(number uint64) (group int, exists bool) {
+// FindBlocker returns what the step of the transaction with the given number waits for.
+func (s *Runner) FindBlocker(number uint64) (blocker Blocker, exists bool) {
 	step, exists := s.blockedSteps[number]
-	return step.group, exists && s.Congestion.IsBlocking(step.group)
+	return step.Blocker, exists && (step.Refusal != "" || s.Congestion.IsBlocking(step.Group))
 }
 
 // HandleTick passes the transactions of the groups that no longer block to the backlog.
 func (s *Runner) HandleTick() {
+	s.repeatRefusedSteps()
 	for group := range s.blocked {
 		switch queue := &s.blocked[group]; {
 		case queue.Len() == 0:

@@ -6,6 +6,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
@@ -27,6 +28,8 @@ const (
 
 // Config holds the dependencies of a Runner.
 type Config struct {
+	Loop       platform.Loop
+	Gate       Gate
 	State      *stateview.Summary
 	Link       term.StateLink
 	Tasks      *taskqueue.Queue
@@ -57,10 +60,13 @@ type Runner struct {
 	isLoadingSlowSteps bool
 	// slowRuns waits for the next call of FlushQueries.
 	slowRuns []*Run
-	// blocked is indexed by the blocking group. blockedSteps has an element for each of its transactions.
+	// blocked is indexed by the blocking group. blockedSteps has an element for each transaction in it or in refused.
 	blocked      []fifo.Queue[uint64]
 	blockedSteps map[uint64]blockedStep
-	largeSteps   map[Source]*largeStepQueue
+	refused      fifo.Queue[refusedStep]
+	// retryDebtBytes is the size of the repeated steps that the ticks have not yet paid for.
+	retryDebtBytes int
+	largeSteps     map[Source]*largeStepQueue
 	// These are the results of GetDeferredCount, GetLargeSlotCount and TakeEndedSlotCount.
 	deferredCount, largeSlotCount, endedSlotCount int
 	// chunkContents waits for the next call of FlushQueries.
@@ -115,10 +121,15 @@ func (s *Runner) removeRun(run *Run) {
 }
 
 func (s *Runner) retireRun(run *Run) {
+	s.clearDirect(run)
+	run.isLatest = false
+}
+
+func (s *Runner) clearDirect(run *Run) {
 	if run.isDirect {
 		s.directCount--
 	}
-	run.isLatest, run.isDirect = false, false
+	run.isDirect = false
 }
 
 // reconcileRun compares t, which is runnable in the present state, with its run, and reports whether it needs another.
@@ -239,16 +250,20 @@ func (s *Runner) executeStep(t *stateview.Transaction, class taskqueue.Class, is
 		}
 		FillStep(&run.step, result)
 		run.step.Transaction, run.step.Deployment, run.step.RecordHash = run.transaction, run.deployment, run.recordHash
-		switch {
-		case len(run.step.Progress) >= MinLargeStepBytes &&
-			s.DeferIfLarge(Source{Deployment: run.deployment, Program: program}, &run.step, func() { s.endRun(run) }):
-		case s.Tasks.IsVeryExpensive(run.deployment, program, result):
-			s.Proposals.AddSeparately(func() { s.endRun(run) })
-		default:
-			s.endRun(run)
-		}
+		s.checkLimits(run, task, s.Tasks.IsVeryExpensive(run.deployment, program, result))
 	})
 	return run
+}
+
+func (s *Runner) queueRun(run *Run, program string, isVeryExpensive bool) {
+	switch {
+	case len(run.step.Progress) >= MinLargeStepBytes &&
+		s.DeferIfLarge(Source{Deployment: run.deployment, Program: program}, &run.step, func() { s.endRun(run) }):
+	case isVeryExpensive:
+		s.Proposals.AddSeparately(func() { s.endRun(run) })
+	default:
+		s.endRun(run)
+	}
 }
 
 func (s *Runner) endRun(run *Run) {

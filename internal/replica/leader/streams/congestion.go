@@ -1,6 +1,7 @@
 package streams
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -64,19 +65,20 @@ func (c *CongestionControl) IsCongested(group int) bool {
 	return c.getOutboxBytes(group) >= c.maxOutboxBytes
 }
 
-// CheckOutbox returns an error if the outbox to group has factor times its limit.
-func (c *CongestionControl) CheckOutbox(group, factor int) *request.Error {
-	if c.getOutboxBytes(group)/factor < c.maxOutboxBytes {
+// CheckOutbox returns an error if the outbox to group, with addedBytes, has factor times its limit.
+func (c *CongestionControl) CheckOutbox(group, factor, addedBytes int) *request.Error {
+	outboxBytes := c.getOutboxBytes(group) + addedBytes
+	if outboxBytes/factor < c.maxOutboxBytes {
 		return nil
 	}
 	return newDestinationError(group, 0,
 		"group %d is overloaded: it has %d bytes of messages that group %d has not acknowledged, and the limit is %d",
-		c.group, c.getOutboxBytes(group), group, factor*c.maxOutboxBytes)
+		c.group, outboxBytes, group, factor*c.maxOutboxBytes)
 }
 
-// CheckLargestOutbox is CheckOutbox for the group with the largest outbox.
-func (c *CongestionControl) CheckLargestOutbox(factor int) *request.Error {
-	return c.CheckOutbox(c.largestGroup, factor)
+// GetFreeOutboxBytes returns by how much the largest outbox is below factor times its limit.
+func (c *CongestionControl) GetFreeOutboxBytes(factor int) int {
+	return min(c.maxOutboxBytes, math.MaxInt/factor)*factor - c.getOutboxBytes(c.largestGroup)
 }
 
 // FindCongestedGroup returns a congested group that owns a key of one of the step's operations or effects.
@@ -149,7 +151,7 @@ func (c *CongestionControl) UpdateQueueDelays(getQueueDelay func(group int) time
 // CheckStart returns the refusal of a start with the given first step, or nil.
 func (c *CongestionControl) CheckStart(step *enginepb.Step) *request.Error {
 	if group, exists := c.FindCongestedGroup(step); exists {
-		return c.CheckOutbox(group, 1)
+		return c.CheckOutbox(group, 1, 0)
 	}
 	if c.startRefusals != nil {
 		for _, group := range engine.ListInvolvedGroups(c.state.ShardMap, step.Progress) {

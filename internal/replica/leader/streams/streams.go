@@ -28,6 +28,8 @@ type Config struct {
 	Peers   *peers.Directory
 	Outputs *attestation.OutputGate
 	Chunks  *Inbox
+	// GetFreeBytes returns peerpb.Frame.FreeBytes.
+	GetFreeBytes func() int
 }
 
 // Manager holds the streams to and from all other groups.
@@ -180,7 +182,7 @@ func (m *Manager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	s.lastReported, s.reportTime = lastReceived, m.Loop.Now()
 	frame := &peerpb.Frame{
 		Chunks: chunks, AcknowledgedSequence: lastReceived,
-		BackupEpoch: m.State.BackupEpoch, Transmission: s.transmission,
+		BackupEpoch: m.State.BackupEpoch, Transmission: s.transmission, FreeBytes: new(int64(m.GetFreeBytes())),
 		QueueDelay: new(uint64(m.Chunks.getQueueDelay(group, s.reportTime).Microseconds())),
 	}
 	return m.Peers.SendToScheduler(group, frame)

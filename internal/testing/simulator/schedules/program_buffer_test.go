@@ -10,10 +10,9 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-func TestKnownIssueProgramMessagesExceedTheBufferLimit(t *testing.T) {
+func TestProgramMessagesStayWithinTheBufferLimit(t *testing.T) {
 	// A group refuses every client once its buffer has maxBufferBytes. Each batch of messages has about a quarter of that.
 	const memoryBytes, maxBufferBytes, batchCount, batchSize, ttl = 1 << 20, 128 << 10, 20, 64, 10 * time.Second
 	label := strings.Repeat("x", 250)
@@ -42,11 +41,10 @@ func TestKnownIssueProgramMessagesExceedTheBufferLimit(t *testing.T) {
 			s.startScript(0, append([]script.Instruction{newSelect(time.Second+time.Duration(batch)*interval, script.Source{Key: "empty"})}, sends...)...)
 		}
 		s.World.RunFor(2*time.Second + batchCount*interval)
-		var violation error
-		if programBytes := getBufferBytes(); programBytes > 2*maxBufferBytes {
-			violation = fmt.Errorf("programs have buffered %d bytes and clients %d, expected at most %d", programBytes, clientBytes, 2*maxBufferBytes)
-		}
+		programBytes := getBufferBytes()
+		s.require(programBytes > 0 && programBytes <= 2*maxBufferBytes,
+			"programs have buffered %d bytes and clients %d, expected 1 to %d", programBytes, clientBytes, 2*maxBufferBytes)
+		s.WaitUntil("all programs have ended", func() bool { return s.Checker.GetState(0).GetUsage().OpenTransactionCount == 0 })
 		s.World.RunFor(ttl)
-		testkit.ExpectFailure(s.t, violation)
 	})
 }

@@ -1,0 +1,46 @@
+package admission
+
+import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// The limits of the state do not cover the history, the data, the log or foreign files, so a node also measures its free
+// space. A transaction that ends is copied to the history before a later snapshot frees its row. The reserve therefore has the
+// size of the state, plus one margin for the log, snapshots and compactions.
+
+const (
+	diskMarginDivisor  = 10
+	maxDiskMarginBytes = 512 << 20
+	// With less above the reserve than these percentages of a margin, a node shortens its log, starts and large messages are
+	// refused, and small steps wait.
+	logMarginPercent, startMarginPercent, smallStepMarginPercent = 200, 100, -50
+	// diskBytesPerLogByte counts the log, a row, and the row's part of the reserve.
+	diskBytesPerLogByte = 3
+)
+
+// GetDiskMargin returns zero if space is nil, which stands for an unknown file system.
+func GetDiskMargin(space *peerpb.DiskSpace) int {
+	return min(int(space.GetSizeBytes())/diskMarginDivisor, maxDiskMarginBytes)
+}
+
+func scaleDiskMargin(space *peerpb.DiskSpace, percent int) int {
+	return GetDiskMargin(space) * percent / 100
+}
+
+// GetSpareDiskBytes returns the available bytes above the reserve.
+func GetSpareDiskBytes(space *peerpb.DiskSpace, usage engine.Usage) int {
+	return int(space.GetAvailableBytes()-space.GetUnwrittenBytes()) - GetDiskMargin(space) - usage.RecordBytes
+}
+
+// CheckDiskSpace returns the cause of an alarm if the node with space should shorten its log.
+func CheckDiskSpace(space *peerpb.DiskSpace, usage engine.Usage) error {
+	spareBytes := GetSpareDiskBytes(space, usage)
+	if space == nil || spareBytes >= scaleDiskMargin(space, logMarginPercent) {
+		return nil
+	}
+	return fmt.Errorf("the file system has %d bytes available, so the node keeps only a short log; "+
+		"starts are refused unless a majority has %d", space.AvailableBytes, int(space.AvailableBytes)-spareBytes+scaleDiskMargin(space, startMarginPercent))
+}

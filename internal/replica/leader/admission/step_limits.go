@@ -1,0 +1,147 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// This file applies the limits of a group to the steps of programs, whose home may be any group. A client that is refused
+// holds nothing, but a transaction that waits may be the one that would free the space. So these limits are higher:
+//
+//   - A parent's end frees its row, and its children may be what lets other transactions end.
+//   - A receiver's commit removes its message from the buffer.
+//   - A message with a waiter is admitted, so a pipeline advances from its last stage, however full the buffer is.
+
+const (
+	// The limits for the starts of programs, and for the messages of receivers, are this percentage of those for clients.
+	programLimitPercent = 150
+	// receiverSenderDivisor replaces senderDivisor for receivers.
+	receiverSenderDivisor = 2
+	// maxAwaitedBytes is how much one key gets per window for having a waiter, since concurrent steps all find the same one.
+	maxAwaitedBytes = 256 << 10
+	// minItemBytes is the least that a message or a start counts against GetFreeBytes.
+	minItemBytes = 64
+)
+
+// grantKey names a quantity that admitted steps will raise once they commit.
+type grantKey struct {
+	kind    grantKind
+	subject uint64
+}
+
+type grantKind uint8
+
+const (
+	grantedStartCount grantKind = iota
+	grantedStartBytes
+	grantedMessageBytes
+	grantedSourceBytes  // By sender, and channel or topic.
+	grantedAwaitedBytes // By address.
+	grantedOutboxBytes  // By subscribed group.
+)
+
+// GetFreeBytes returns how much steps can add before any limit of checkCapacity may apply.
+func (m *LoadMeter) GetFreeBytes() int {
+	usage := m.State.Usage
+	freeBytes := min(m.Memory.getMessageLimit(usage)-usage.MessageBytes, m.Congestion.GetFreeOutboxBytes(outboxFactor),
+		(m.GetSpareDiskBytes(0)-scaleDiskMargin(m.diskSpace, startMarginPercent))/diskBytesPerLogByte)
+	gauges := m.listProgramStartGauges(usage)
+	for i, scale := range [len(gauges)]int{minItemBytes, 1, 1} {
+		freeBytes = min(freeBytes, min(gauges[i].limit-gauges[i].value, math.MaxInt32)*scale)
+	}
+	return freeBytes
+}
+
+func (m *LoadMeter) listProgramStartGauges(usage engine.Usage) [3]gauge {
+	gauges := m.Memory.listStartGauges(usage, usage.ChildStartCount, m.GetFetchCount())
+	for i := range gauges {
+		gauges[i].limit = (gauges[i].limit*programLimitPercent + 99) / 100
+	}
+	return gauges
+}
+
+// checkCapacity returns the refusal of query, or nil, and then counts it. usages is parallel to query.Messages.
+func (m *LoadMeter) checkCapacity(query *peerpb.CapacityQuery, usages []messageUsage) *request.Error {
+	if query.DiskMarginPercent != nil {
+		if err := m.checkDisk(int(*query.DiskMarginPercent), 0, request.ScopeWrite); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(m.checkProgramStarts(query), m.checkProgramMessages(query, usages)); err != nil {
+		return err
+	}
+	m.grants.addAmount(grantKey{kind: grantedStartCount}, int(query.StartCount))
+	m.grants.addAmount(grantKey{kind: grantedStartBytes}, int(query.StartBytes))
+	for i := range usages {
+		awaited, source := getMessageGrantKeys(query, i)
+		byteCount := int(query.MessageSizes[i])
+		if usages[i].hasMatchingWaiter {
+			m.grants.addAmount(awaited, byteCount)
+		}
+		if !usages[i].hasMatchingWaiter || len(usages[i].subscribedGroups) > 0 {
+			m.grants.addAmount(source, byteCount)
+			m.grants.addAmount(grantKey{kind: grantedMessageBytes}, byteCount)
+		}
+		for _, group := range usages[i].subscribedGroups {
+			m.grants.addAmount(grantKey{grantedOutboxBytes, uint64(group)}, byteCount)
+		}
+	}
+	return nil
+}
+
+func getMessageGrantKeys(query *peerpb.CapacityQuery, index int) (awaited, source grantKey) {
+	content := query.Messages[index]
+	return grantKey{grantedAwaitedBytes, xxh3.Hash(content.Address)},
+		grantKey{grantedSourceBytes, xxh3.HashStringSeed(content.Sender, xxh3.Hash(keyspace.TrimKey(content.Address)))}
+}
+
+func (m *LoadMeter) checkProgramStarts(query *peerpb.CapacityQuery) (err *request.Error) {
+	if query.StartCount+query.StartBytes == 0 {
+		return nil
+	}
+	gauges, earlier := m.listProgramStartGauges(m.State.Usage), m.listProgramStartGauges(m.samples[0].usage)
+	for i, kind := range [len(gauges)]grantKind{grantedStartCount, grantedStartBytes, grantedStartBytes} {
+		gauges[i].value = max(gauges[i].value, earlier[i].value+m.grants.getAmount(grantKey{kind: kind}))
+	}
+	if query.StartCount > 0 {
+		err = m.checkGauges(1, gauges[0])
+	}
+	if query.StartBytes > 0 {
+		err = cmp.Or(err, m.checkGauges(1, gauges[1:]...))
+	}
+	return err
+}
+
+// checkProgramMessages clears hasMatchingWaiter in the usages that exceed maxAwaitedBytes.
+func (m *LoadMeter) checkProgramMessages(query *peerpb.CapacityQuery, usages []messageUsage) *request.Error {
+	if len(usages) == 0 {
+		return nil
+	}
+	limit := m.Memory.getMessageLimit(m.State.Usage)
+	bufferedBytes := max(m.State.Usage.MessageBytes, m.samples[0].usage.MessageBytes+m.grants.getAmount(grantKey{kind: grantedMessageBytes}))
+	status := m.checkMessageBuffer(bufferedBytes, limit)
+	if query.IsReceiver {
+		status = m.checkMessageBuffer(bufferedBytes, limit*programLimitPercent/100)
+		status.subscribedPublication, status.maxSenderBytes = status.messageWithoutWaiter, limit/receiverSenderDivisor
+	}
+	status.publications = m.checkSubscribers(func(group int) int { return m.grants.getAmount(grantKey{grantedOutboxBytes, uint64(group)}) })
+	for i := range usages {
+		awaited, source := getMessageGrantKeys(query, i)
+		usages[i].hasMatchingWaiter = usages[i].hasMatchingWaiter && m.grants.getAmount(awaited) < maxAwaitedBytes
+		// Most programs name no sender, so each channel or topic has its own share.
+		usage := usages[i]
+		usage.senderBytes = min(usage.senderBytes, usage.sourceBytes) + m.grants.getAmount(source)
+		usage.sourceBytes = usage.senderBytes
+		if err := status.checkMessage(usage); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+# Messages to waiters filled all five disks
+
+**Found by** an independent test, by a model.
+
+**How it showed.** 10,000 admitted contracts each got a document of 40 kB, on file systems of 300 MiB. No message was refused. The group lost its leader,
+and `Cancel`, `Terminate` and deadlines could free nothing, also after a restart. An outage of the archive filled disks below 6 GiB in the same way.
+
+**Cause.** The limits of the state refused only starts. Nothing measured the history, the data, the log or the free space.
+
+**Fix.** One measured quantity covers all sources: each node reports its free space five times a second, and the leader takes that of the best majority.
+A fuller minority refuses nothing, and fails as before. The reserve is the size of the state plus a margin, because an ending transaction is copied to the
+history before a snapshot frees its row.
+
+| Margins above the reserve | Effect |
+|---|---|
+| 2 | The node keeps half a margin of log, deletes its spare segments, replaces its snapshot every few seconds, and has the alarm `storage`. |
+| 1 | Starts and messages above 1 KiB are refused. Large steps that start or continue wait. |
+| 0 | All messages are refused. Wake-ups and fetches wait, and so do [steps](limits-for-programs.md) that are large or cause further work. |
+| -0.5 | Only small last steps are left, with cancellations, terminations and deadlines. |
+
+The leader subtracts three times what it has logged in the last second, since no measurement shows that yet. Messages above 1 KiB are also refused at twice the limits of the state.
+Log segments have at most 1/64 of the file system.
+
+**Failures and wrong guesses.**
+
+- The first version ignored the rows in memory. The next snapshot wrote them, which used up the margin that was meant for small messages.
+- It paused wake-ups only once the reserve was reached. Twelve entries with 4 MiB of answers each were in flight by then, and a node used 102 MB of 64 MiB.
+  Each entry with wake-ups in flight now needs 16 MiB.
+- A job with large stages ran down to the reserve, and so stopped the proofs of all contracts. It now stops where starts do.
+- A buffer could have 1 GiB on any disk, so on a small one it refused all starts before any sender. It now has at most a quarter of the state's limit on disk.
+- A ballast file was not built. It would occupy its space on every node of every local cluster.
+
+**Cost.** A disk must have the size of the state free, plus two margins, for starts to be admitted. A follower that lags, and the archive, need a snapshot sooner on a disk that is nearly full.
+
+**Limits.** A foreign process can still take the reserve. If the history fills the disks, the group admits starts again only as `retention` passes.
+
+**Tests.** `TestMessagesToWaitersLeaveAReserveOnDisk`, `TestWakeUpsAndFetchesLeaveAReserveOnDisk` and `TestHistoryOfAJobLeavesAReserveOnDisk`. They use `--inject-disk-bytes`, because a test may not be allowed to mount a file system.

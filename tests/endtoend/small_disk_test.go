@@ -1,0 +1,115 @@
+package endtoend
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform/diskusage"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+const smallDiskBytes = 64 << 20
+
+func startSmallDiskCluster(t *testing.T, endpoints map[string]topology.Endpoint) growthHarness {
+	t.Helper()
+	return startGrowthCluster(t, localcluster.Config{Endpoints: endpoints, NodeArguments: []string{fmt.Sprint("--inject-disk-bytes=", smallDiskBytes)}})
+}
+
+func (h growthHarness) requireFreeDisks() {
+	h.Helper()
+	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
+		if byteCount := diskusage.MeasureDirectory(h.cluster.GetPaths(id).DataDirectory); byteCount >= smallDiskBytes {
+			h.Fatalf("node %v uses %d bytes, and its disk has %d", id, byteCount, smallDiskBytes)
+		}
+	}
+}
+
+// startContracts starts transactions of job that then receive two messages on their ID.
+func (h growthHarness) startContracts(count int, job growthJob) (contracts []client.StartRequest) {
+	for index := range count {
+		id := fmt.Sprint("contract-", index)
+		job.Receive = []string{id, id}
+		contracts = append(contracts, newJob(id, job))
+	}
+	h.programs.startAll(contracts...)
+	return contracts
+}
+
+func TestMessagesToWaitersLeaveAReserveOnDisk(t *testing.T) {
+	t.Parallel()
+	h := startSmallDiskCluster(t, nil)
+	contracts := h.startContracts(smallDiskBytes/largeDocumentBytes, growthJob{})
+	for index := 0; !h.isRefused(newDocument("document", "documents", contracts[index].ID, largeDocumentBytes)); index++ {
+		h.requireFreeDisks()
+	}
+	h.changeGroup(0, h.cluster.Kill)
+	h.changeGroup(0, h.cluster.Restart)
+
+	h.programs.sendAll(newDocument("proof", "documents", contracts[0].ID, 1))
+	h.requireOutcome(contracts[0].ID, "")
+	_, err := h.client.Terminate(h.ctx, contracts[1].ID)
+	h.requireNoError(err)
+	_, err = h.client.Cancel(h.ctx, contracts[2].ID)
+	h.requireNoError(err)
+	h.requireOutcome(contracts[2].ID, abortcode.Cancelled)
+	h.requireFreeDisks()
+}
+
+// In both cases, one publication makes every contract add a large value to its record.
+func TestWakeUpsAndFetchesLeaveAReserveOnDisk(t *testing.T) {
+	for name, fetches := range map[string]bool{"wake-ups": false, "fetches": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				_ = json.NewEncoder(w).Encode(newDocument("", "", "", largeDocumentBytes*3/4).Payload) // The node may have closed the connection.
+			}))
+			t.Cleanup(service.Close)
+			h := startSmallDiskCluster(t, map[string]topology.Endpoint{"scans": {URL: service.URL, ReadOnly: new(true)}})
+			contracts := h.startContracts(2*smallDiskBytes/largeDocumentBytes, growthJob{Subscribe: []string{"tariff"}, Fetches: fetches})
+			publicationBytes := largeDocumentBytes
+			if fetches {
+				publicationBytes = 1
+			}
+			_, err := h.client.Publish(h.ctx, newDocument("tariff", "notices", "tariff", publicationBytes))
+			h.requireNoError(err)
+			for previousBytes, stateBytes := 0, 0; stateBytes < smallDiskBytes/4 || stateBytes > previousBytes+largeDocumentBytes; {
+				time.Sleep(time.Second)
+				h.requireNoError(h.ctx.Err())
+				h.requireFreeDisks()
+				previousBytes, stateBytes = stateBytes, h.getGauge(0, "reprise_state_bytes")
+				if stateBytes >= smallDiskBytes {
+					t.Fatalf("the state has %d bytes, and the disks have %d", stateBytes, smallDiskBytes)
+				}
+			}
+			_, err = h.client.Terminate(h.ctx, contracts[len(contracts)-1].ID)
+			h.requireNoError(err)
+		})
+	}
+}
+
+func TestHistoryOfAJobLeavesAReserveOnDisk(t *testing.T) {
+	t.Parallel()
+	h := startSmallDiskCluster(t, nil)
+	contract := h.startContracts(1, growthJob{})[0]
+	h.programs.startAll(newJob("job", growthJob{ByteCount: largeDocumentBytes, RepeatCount: 1 << 20}))
+	// A stage has its document once in the log and twice in the history, so the nodes must shorten the log to get this far.
+	const minStageCount = smallDiskBytes / 4 / largeDocumentBytes
+	for stageCount := uint32(0); stageCount < minStageCount; time.Sleep(50 * time.Millisecond) {
+		h.requireFreeDisks()
+		description, err := h.client.DescribeTransaction(h.ctx, "job")
+		h.requireNoError(err)
+		stageCount = description.Stage
+	}
+	h.waitForLimit("job", "its disks have", h.requireFreeDisks)
+	h.programs.sendAll(newDocument("first", "documents", contract.ID, 1), newDocument("second", "documents", contract.ID, 1))
+	h.requireOutcome(contract.ID, "")
+	_, err := h.client.Terminate(h.ctx, "job")
+	h.requireNoError(err)
+}
