@@ -5,11 +5,13 @@
 **Cause.** Nodes [ignored all dates](credential-generations.md), because one with a wrong clock learns the time only after a handshake.
 
 **Fix.** The registry already knows a time that a majority of the group's clocks has reached. A certificate that has expired by that time is refused in handshakes, in each request and on open connections.
-Until a node knows that time, it ignores the dates as before, so a wrong clock isolates no node.
 
-**What remains.** A starting node accepts an expired certificate until two peers have answered. Using its own clock meanwhile would keep three restarted nodes apart if two have fast clocks.
+**A starting node** knows no such time, and at first accepted every date: after a restart of one node with its peers down, an expired key could still call it, and write to its registry.
+Refusing by its own clock would keep three restarted nodes apart if two have fast clocks. So it refuses by its own clock, except that an exchange of the registry gets the time and nothing else.
+
+**What remains.** Its own calls still accept an expired certificate at the configured address of a peer, because they are how it learns the time.
 
 **Cost.** A cluster whose certificates all expire stops, after an alarm of 30 days; its clients were refused already. In one run it served again 1.8 s after `credentials renew`, without a restart.
 If three clocks of a group jump beyond the expiry, its nodes need a restart after their correction.
 
-**Test.** `TestExpiredCertificateGivesNoAccess`, on real processes.
+**Tests.** `TestExpiredCertificateGivesNoAccess` and `TestStartingNodeGivesAnExpiredCertificateNoAccess`, on real processes.

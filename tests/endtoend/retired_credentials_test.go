@@ -50,6 +50,45 @@ func TestExpiredCertificateGivesNoAccess(t *testing.T) {
 	h.waitUntil("only the valid certificate is accepted", func() bool { return countForExpired() == 0 && countForValid() == platform.GroupSize })
 }
 
+func TestStartingNodeGivesAnExpiredCertificateNoAccess(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{Secure: true})
+	starting, owner, directory := platform.NodeID{}, platform.NodeID{Slot: 4}, t.TempDir()
+	h.requireNoError(os.CopyFS(directory, os.DirFS(h.cluster.GetCredentialsDirectory())))
+	requireCommand(t, true, "Renewed", "credentials", "renew", "--topology", h.cluster.GetTopologyPath(), "--credentials", directory, "--lifetime", "1s", owner.String())
+	expired, err := credentials.LoadNode(credentials.GetNodeDirectory(directory, owner), h.cluster.GetTopology().ClusterID, owner)
+	h.requireNoError(err)
+	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
+		h.requireNoError(h.cluster.Kill(id))
+	}
+	h.requireNoError(h.cluster.Restart(starting))
+	caller := &http.Client{Transport: &http.Transport{TLSClientConfig: expired.NewMutualTLSConfig()}}
+	defer caller.CloseIdleConnections()
+	callMethod := func(path, body string) (answer string) {
+		h.waitUntil("the node answers after the expiry", func() bool {
+			if !time.Now().After(expired.GetExpiryTime()) {
+				return false
+			}
+			response, err := caller.Post(h.cluster.GetBaseURL(starting)+path, "application/json", strings.NewReader(body))
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			content, err := io.ReadAll(response.Body)
+			answer = string(content)
+			return err == nil
+		})
+		return answer
+	}
+	if answer := callMethod("/reprise.v1.AdminService/GetNodeStatus", "{}"); !strings.Contains(answer, "has expired") {
+		t.Errorf("the status is %s, expected a refusal of the certificate", answer)
+	}
+	answer := callMethod(registryPath+"ExchangeEntries", `{"version":1,"entries":[{"name":"forged","revision":1}]}`)
+	if !strings.Contains(answer, "time_micros") || strings.Contains(answer, "forged") {
+		t.Errorf("the exchange has the answer %s, expected the time and no entries", answer)
+	}
+}
+
 func TestRenewalRetiresThePreviousCertificate(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t, localcluster.Config{Secure: true})

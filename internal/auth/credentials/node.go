@@ -149,5 +149,5 @@ func (n *Node) NewAPIServerTLSConfig() *tls.Config {
 
 // VerifyPeer checks that the other end of a connection from NewMutualTLSConfig is the node peer.
 func (n *Node) VerifyPeer(state tls.ConnectionState, peer platform.NodeID) error {
-	return checkNodeID(state.PeerCertificates[0], n.clusterID, peer)
+	return cmp.Or(checkNodeID(state.PeerCertificates[0], n.clusterID, peer), n.CheckProvisionalExpiry(state.PeerCertificates[0]))
 }

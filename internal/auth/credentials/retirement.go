@@ -19,6 +19,7 @@ type Registry interface {
 	FindEntry(name string) *reprisev1.RegistryEntry
 	// HasMajorityReached is false until a majority of the group has reported its clocks.
 	HasMajorityReached(time.Time) bool
+	IsTimeKnown() bool
 }
 
 // SetRegistry makes n refuse retired and expired certificates.
@@ -56,6 +57,16 @@ func (n *Node) CheckCertificate(certificate *x509.Certificate) error {
 			certificate.Subject.CommonName, certificate.NotAfter.UTC().Format(time.RFC3339))
 	}
 	return n.checkRetirement(certificate)
+}
+
+// CheckProvisionalExpiry returns an error if certificate has expired by this node's clock, while the group's time is unknown.
+// That clock may be wrong, so the owner must still get the answers from which it learns the time.
+func (n *Node) CheckProvisionalExpiry(certificate *x509.Certificate) error {
+	if registry := n.registry.Load(); registry != nil && !(*registry).IsTimeKnown() && time.Now().After(certificate.NotAfter) {
+		return fmt.Errorf("the certificate of %s has expired at %s by the clock of node %v, which has not heard from two peers yet",
+			certificate.Subject.CommonName, certificate.NotAfter.UTC().Format(time.RFC3339), n.self)
+	}
+	return nil
 }
 
 func (n *Node) checkRetirement(certificate *x509.Certificate) error {

@@ -65,3 +65,6 @@ func (r *Registry) GetTime() time.Time {
 func (r *Registry) HasMajorityReached(moment time.Time) bool {
 	return r.reachedMicros.Load() > max(0, moment.UnixMicro())
 }
+
+// IsTimeKnown reports whether a majority of the group has reported its clocks.
+func (r *Registry) IsTimeKnown() bool { return r.reachedMicros.Load() != 0 }

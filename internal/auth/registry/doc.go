@@ -22,7 +22,8 @@
 // # Certificates
 //
 // A node refuses a certificate once a majority of its group's clocks has passed the expiry, so a wrong clock isolates no
-// node. It ignores the dates from its start until two peers have answered. Also, once a node has run
+// node. Until two peers have answered, it only tells the time to a caller that has expired by its own clock.
+// Also, once a node has run
 // its replica with a certificate, all nodes refuse the earlier ones of its slot within seconds, and end their connections.
 // A node with such a certificate runs no replica. So renew the certificate of each machine that you replace or lose. A
 // renewal is ordered after the node.pem in the credentials directory; if the node calls it retired, copy the node's

@@ -28,9 +28,12 @@ const (
 // The methods of this file implement RegistryService. Their errors are Connect errors.
 
 // ExchangeEntries answers another node.
-func (r *Registry) ExchangeEntries(_ context.Context, request *reprisev1.ExchangeEntriesRequest) (*reprisev1.ExchangeEntriesResponse, error) {
+func (r *Registry) ExchangeEntries(ctx context.Context, request *reprisev1.ExchangeEntriesRequest) (*reprisev1.ExchangeEntriesResponse, error) {
 	if request.Version != formatVersion {
 		return nil, rpc.EncodeError(validation.NewError("version", "is %d, expected %d", request.Version, formatVersion))
+	}
+	if ctx.Value(clockQueryKey{}) != nil {
+		return &reprisev1.ExchangeEntriesResponse{Digest: request.Digest, TimeMicros: time.Now().UnixMicro()}, nil
 	}
 	err := r.Merge(request.Entries)
 	if err != nil && len(request.Entries) > 0 {
@@ -44,6 +47,13 @@ func (r *Registry) ExchangeEntries(_ context.Context, request *reprisev1.Exchang
 		response.Entries = current.sorted
 	}
 	return response, nil
+}
+
+type clockQueryKey struct{}
+
+// RestrictToClock returns a context in which ExchangeEntries only tells the time.
+func RestrictToClock(ctx context.Context) context.Context {
+	return context.WithValue(ctx, clockQueryKey{}, true)
 }
 
 // ListEntries returns entries after a synchronization.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/auth/token"
@@ -93,7 +95,11 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 	case a.credentials == nil:
 	case request.TLS != nil && len(request.TLS.PeerCertificates) > 0:
 		// The certificate may have been retired since the handshake. Its node then connects again with the new one.
-		if err := a.credentials.CheckCertificate(request.TLS.PeerCertificates[0]); err != nil {
+		err := a.credentials.CheckProvisionalExpiry(request.TLS.PeerCertificates[0])
+		if err != nil && request.URL.Path == reprisev1connect.RegistryServiceExchangeEntriesProcedure {
+			ctx, err = registry.RestrictToClock(ctx), nil
+		}
+		if err := cmp.Or(a.credentials.CheckCertificate(request.TLS.PeerCertificates[0]), err); err != nil {
 			response.Header().Set("Connection", "close")
 			refusal := rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "%v", err))
 			registry.AttachEntry(refusal, a.credentials.FindCertificateEntry(request.TLS.PeerCertificates[0]))
