@@ -11,6 +11,8 @@ A refused connection shows that the node's process has ended, and with it its co
 **What cannot be fixed.** A leader that is paused with hanging requests, and one whose machine has lost power, send the same: nothing. The limit requires that the next leader waits in the first case,
 and the time of a failover that it sends in the second. It waits for requests with effects, since banks enforce such limits. For read-only ones it waits 0.25 s, because most commits need one. An independent check, by a model, found that the first value of 0.5 s could exceed the 2 s for a failover.
 Taking every failed dial for a crash was rejected: a long pause causes those too.
+A later review, by a model, rejected two more ideas without building them. The kernel of a paused process still acknowledges packets, but a paused virtual machine and a cut-off leader are as silent as a dead one.
+A cut-off leader could close its connections when its lease ends, but the service may go on working, and a request with effects would lose its reply.
 
 **Cost.** Four queries per term, and one per tick and node while attempts remain. After a handover, a saturated read-only endpoint waits for the predecessor's requests, whose replies are discarded.
 
