@@ -82,7 +82,8 @@ func (c *Client) Publish(ctx context.Context, message Message) (WriteResult, err
 //
 // It fails with ErrFailedPrecondition if the transaction commits, has disabled cancellation, or does not allow an abort
 // after a request that may have been processed. If ctx ends before the decision, the error matches
-// ErrCancellationPending, and the cluster decides without a further call.
+// ErrCancellationPending, and the cluster decides without a further call. If an open transaction refuses the retry of an
+// unanswered attempt, the error is ErrOutcomeUnknown, because that attempt may still cancel a later stage.
 //
 // It keeps its order with c's unfinished writes that name id: the start, and messages with id as Recipient or as a part of
 // Key. It is sent after the earlier ones have finished, and the later ones are sent once it is durable.

@@ -613,3 +613,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [One slow log seemed to raise the median latency by 5 ms](one-slow-log.md)
 - [One batch of conflicting writes blocked a group](conflicts-cost-more-than-their-request.md)
 - [Look-ups took gigabytes, and a flood of reads deposed leaders](lookups-and-reads-without-a-bound.md)
+- [A cancellation that was reported as refused aborted a later stage](refused-cancellation-takes-effect.md)
+- [Waits for a healthy group failed while another group was down](waits-fail-beside-a-failed-group.md)
+- [A truncated response passed for a complete one behind nginx](truncated-response-behind-nginx.md)
+- [Extreme values in every field of the API](extreme-values-in-every-field.md)

@@ -234,6 +234,8 @@ const (
 	TransactionStatus_TRANSACTION_STATUS_OPEN      TransactionStatus = 1
 	TransactionStatus_TRANSACTION_STATUS_COMMITTED TransactionStatus = 2
 	TransactionStatus_TRANSACTION_STATUS_ABORTED   TransactionStatus = 3
+	// Only in a Lookup with the header Reprise-Partial-Lookup: the transaction's group has not answered.
+	TransactionStatus_TRANSACTION_STATUS_UNAVAILABLE TransactionStatus = 4
 )
 
 // Enum value maps for TransactionStatus.
@@ -243,12 +245,14 @@ var (
 		1: "TRANSACTION_STATUS_OPEN",
 		2: "TRANSACTION_STATUS_COMMITTED",
 		3: "TRANSACTION_STATUS_ABORTED",
+		4: "TRANSACTION_STATUS_UNAVAILABLE",
 	}
 	TransactionStatus_value = map[string]int32{
-		"TRANSACTION_STATUS_NOT_FOUND": 0,
-		"TRANSACTION_STATUS_OPEN":      1,
-		"TRANSACTION_STATUS_COMMITTED": 2,
-		"TRANSACTION_STATUS_ABORTED":   3,
+		"TRANSACTION_STATUS_NOT_FOUND":   0,
+		"TRANSACTION_STATUS_OPEN":        1,
+		"TRANSACTION_STATUS_COMMITTED":   2,
+		"TRANSACTION_STATUS_ABORTED":     3,
+		"TRANSACTION_STATUS_UNAVAILABLE": 4,
 	}
 )
 
@@ -424,8 +428,11 @@ type Error struct {
 	RefusingGroup *uint32 `protobuf:"varint,10,opt,name=refusing_group,json=refusingGroup,proto3,oneof" json:"refusing_group,omitempty"`
 	// With UNAVAILABLE: the shard is moving, or belongs to another group in this epoch of the shard map.
 	ShardMapEpoch *uint64 `protobuf:"varint,11,opt,name=shard_map_epoch,json=shardMapEpoch,proto3,oneof" json:"shard_map_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// An earlier attempt of this cancellation that got no answer may still arrive and abort a later stage. With
+	// FAILED_PRECONDITION, the transaction is open. With cancellation_pending, the node has made such an attempt.
+	MayCancelLater *bool `protobuf:"varint,12,opt,name=may_cancel_later,json=mayCancelLater,proto3,oneof" json:"may_cancel_later,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -533,6 +540,13 @@ func (x *Error) GetShardMapEpoch() uint64 {
 		return *x.ShardMapEpoch
 	}
 	return 0
+}
+
+func (x *Error) GetMayCancelLater() bool {
+	if x != nil && x.MayCancelLater != nil {
+		return *x.MayCancelLater
+	}
+	return false
 }
 
 type StartRequest struct {
@@ -3664,7 +3678,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04cbor\x18\x01 \x01(\fR\x04cbor\x127\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x1b.reprise.v1.PayloadEncodingR\bencoding\x12\x12\n" +
-	"\x04json\x18\x03 \x01(\fR\x04json\"\x9d\x05\n" +
+	"\x04json\x18\x03 \x01(\fR\x04json\"\xe1\x05\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.reprise.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -3678,7 +3692,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x11destination_group\x18\t \x01(\rH\x06R\x10destinationGroup\x88\x01\x01\x12*\n" +
 	"\x0erefusing_group\x18\n" +
 	" \x01(\rH\aR\rrefusingGroup\x88\x01\x01\x12+\n" +
-	"\x0fshard_map_epoch\x18\v \x01(\x04H\bR\rshardMapEpoch\x88\x01\x01B\x0e\n" +
+	"\x0fshard_map_epoch\x18\v \x01(\x04H\bR\rshardMapEpoch\x88\x01\x01\x12-\n" +
+	"\x10may_cancel_later\x18\f \x01(\bH\tR\x0emayCancelLater\x88\x01\x01B\x0e\n" +
 	"\f_leader_slotB\x0f\n" +
 	"\r_caused_abortB\x17\n" +
 	"\x15_cancellation_pendingB\x15\n" +
@@ -3687,7 +3702,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06_scopeB\x14\n" +
 	"\x12_destination_groupB\x11\n" +
 	"\x0f_refusing_groupB\x12\n" +
-	"\x10_shard_map_epoch\"\xfd\x01\n" +
+	"\x10_shard_map_epochB\x13\n" +
+	"\x11_may_cancel_later\"\xfd\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12)\n" +
@@ -4000,12 +4016,13 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x1aOVERLOAD_SCOPE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OVERLOAD_SCOPE_CLASS\x10\x01\x12\x1a\n" +
 	"\x16OVERLOAD_SCOPE_PROGRAM\x10\x02\x12\x1e\n" +
-	"\x1aOVERLOAD_SCOPE_DESTINATION\x10\x03*\x94\x01\n" +
+	"\x1aOVERLOAD_SCOPE_DESTINATION\x10\x03*\xb8\x01\n" +
 	"\x11TransactionStatus\x12 \n" +
 	"\x1cTRANSACTION_STATUS_NOT_FOUND\x10\x00\x12\x1b\n" +
 	"\x17TRANSACTION_STATUS_OPEN\x10\x01\x12 \n" +
 	"\x1cTRANSACTION_STATUS_COMMITTED\x10\x02\x12\x1e\n" +
-	"\x1aTRANSACTION_STATUS_ABORTED\x10\x03*\xaf\x01\n" +
+	"\x1aTRANSACTION_STATUS_ABORTED\x10\x03\x12\"\n" +
+	"\x1eTRANSACTION_STATUS_UNAVAILABLE\x10\x04*\xaf\x01\n" +
 	"\x10DeploymentAction\x12!\n" +
 	"\x1dDEPLOYMENT_ACTION_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bDEPLOYMENT_ACTION_ROLL_BACK\x10\x01\x12\x1b\n" +

@@ -101,6 +101,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayCancelLater != nil {
+		i--
+		if *m.MayCancelLater {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ShardMapEpoch != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ShardMapEpoch))
 		i--
@@ -3160,6 +3170,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.ShardMapEpoch != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ShardMapEpoch))
 	}
+	if m.MayCancelLater != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4735,6 +4748,27 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShardMapEpoch = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayCancelLater", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.MayCancelLater = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12720,6 +12754,27 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShardMapEpoch = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayCancelLater", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.MayCancelLater = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,7 +20,8 @@ func ToAPIError(err *request.Error) *reprisev1.Error {
 	converted := &reprisev1.Error{
 		Code: reprisev1.ErrorCode(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot, CausedAbort: ToOptionalFlag(err.CausedAbort),
 		CancellationPending: ToOptionalFlag(err.IsCancellationPending), BeganCancellation: ToOptionalFlag(err.BeganCancellation),
-		RefusingGroup: err.RefusingGroup,
+		MayCancelLater: ToOptionalFlag(err.MayCancelLater),
+		RefusingGroup:  err.RefusingGroup,
 	}
 	if err.RetryAfter > 0 {
 		converted.RetryAfterMs = new(uint32(min((err.RetryAfter-1).Milliseconds()+1, math.MaxUint32)))
@@ -53,7 +54,8 @@ func FromAPIError(err *reprisev1.Error) *request.Error {
 	return &request.Error{
 		Code: request.Code(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot, CausedAbort: err.GetCausedAbort(),
 		IsCancellationPending: err.GetCancellationPending(), BeganCancellation: err.GetBeganCancellation(),
-		RetryAfter: time.Duration(err.GetRetryAfterMs()) * time.Millisecond, ShardMapEpoch: err.GetShardMapEpoch(),
+		MayCancelLater: err.GetMayCancelLater(),
+		RetryAfter:     time.Duration(err.GetRetryAfterMs()) * time.Millisecond, ShardMapEpoch: err.GetShardMapEpoch(),
 		Scope: request.Scope(err.GetScope()), DestinationGroup: int(err.GetDestinationGroup()), RefusingGroup: err.RefusingGroup,
 	}
 }

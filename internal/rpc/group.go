@@ -19,6 +19,9 @@ const ShardMapEpochHeader = "Reprise-Shard-Map-Epoch"
 // ConfirmTopologyHeader makes GetTopology answer only with a shard map that a leader has confirmed during the call.
 const ConfirmTopologyHeader = "Reprise-Confirm-Topology"
 
+// PartialLookupHeader makes Lookup report an unavailable group in the status of its transactions, instead of failing.
+const PartialLookupHeader = "Reprise-Partial-Lookup"
+
 // DescribeGroup identifies a group of topology together with the shard map with which the cluster was created.
 func DescribeGroup(topology *reprisev1.Topology, group int) string {
 	return fmt.Sprintf("group %d of %v", group, keyspace.NewInitialShardMap(GetInitialGroupCount(topology)))

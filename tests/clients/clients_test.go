@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -24,24 +25,26 @@ import (
 )
 
 // A language has shell scripts that run in its own empty directory.
-type language struct{ name, installScript, testScript, benchmarkCommand string }
+type language struct{ name, installScript, testScript, benchmarkCommand, failedGroupCommand string }
 
 var languages = []language{
 	{
 		name: "python",
 		installScript: `"$PYTHON" -m pip install --no-index --no-deps --target . "$BUILD"/*.whl
-			cp "$CHECKOUT"/clients/python/{benchmark.py,tests/test_client.py} .`,
+			cp "$CHECKOUT"/clients/python/{benchmark.py,tests/*.py} .`,
 		testScript: `"$PYTHON" test_client.py
 			sed -n '/^import asyncio/,/^asyncio.run/p' "$CHECKOUT/docs/clients.md" | "$PYTHON" - | grep 'committed.*120000'`,
-		benchmarkCommand: `"$PYTHON" benchmark.py`,
+		benchmarkCommand:   `"$PYTHON" benchmark.py`,
+		failedGroupCommand: `"$PYTHON" failed_group.py`,
 	},
 	{
 		name: "typescript",
 		installScript: `echo '{"type":"module"}' >package.json
 			cp "$CHECKOUT"/{.npmrc,bin/clients/test/*.js} .
 			npm install --prefer-offline "$BUILD"/*.tgz`,
-		testScript:       "node client.test.js",
-		benchmarkCommand: "node benchmark.js",
+		testScript:         "node client.test.js",
+		benchmarkCommand:   "node benchmark.js",
+		failedGroupCommand: "node failed_group.js",
 	},
 }
 
@@ -136,6 +139,30 @@ func (c *cluster) testFailover(ctx context.Context, t *testing.T, l language, di
 	}
 }
 
+// stopLastGroup commits transactions in both groups, and kills group 1. It returns the variables of failedGroupCommand.
+func (c *cluster) stopLastGroup(ctx context.Context, t *testing.T) []string {
+	var idsByGroup [2][]string
+	for index := range 100 {
+		id := fmt.Sprint("finished-", index)
+		_, err := c.client.Start(ctx, client.StartRequest{ID: id, Program: "describe"})
+		testkit.RequireNoError(t, err)
+		outcome, err := c.client.Wait(ctx, id)
+		testkit.RequireNoError(t, err)
+		idsByGroup[outcome.Group] = append(idsByGroup[outcome.Group], id)
+	}
+	leader, err := c.nodes.FindLeader(ctx, 1)
+	testkit.RequireNoError(t, err)
+	for _, id := range append(c.nodes.GetRunningFollowers(leader), leader) {
+		testkit.RequireNoError(t, c.nodes.Kill(id))
+	}
+	leader, err = c.nodes.FindLeader(ctx, 0)
+	testkit.RequireNoError(t, err)
+	return append([]string{
+		"REPRISE_URL=" + c.nodes.GetBaseURL(leader), "REPRISE_CA=" + c.nodes.GetCredentials().CAFile, "REPRISE_TOKEN=" + c.token,
+		"HEALTHY_GROUP_IDS=" + strings.Join(idsByGroup[0], " "), "FAILED_GROUP_IDS=" + strings.Join(idsByGroup[1], " "),
+	}, c.environment...)
+}
+
 func TestInstalledPackages(t *testing.T) {
 	checkoutDirectory, err := filepath.Abs("../..")
 	testkit.RequireNoError(t, err)
@@ -181,4 +208,8 @@ func TestInstalledPackages(t *testing.T) {
 		runScript(ctx, t, directories[index], l.benchmarkCommand+" --contracts 1000 --concurrency 1000 --prefix nginx-"+l.name, environment...)
 	})
 	runPhase("Failover", func(t *testing.T, l language, index int) { c.testFailover(ctx, t, l, directories[index], index) })
+	environment := c.stopLastGroup(ctx, t)
+	runPhase("FailedGroup", func(t *testing.T, l language, index int) {
+		runScript(ctx, t, directories[index], l.failedGroupCommand, environment...)
+	})
 }

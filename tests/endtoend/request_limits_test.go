@@ -2,10 +2,12 @@ package endtoend
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,4 +44,20 @@ func TestOneRequestStaysWithinTheLimits(t *testing.T) {
 	answer, err := io.ReadAll(response.Body)
 	h.requireNoError(err)
 	h.requireTexts(string(answer), "exceed the limit")
+}
+
+// nginx uses HTTP/1.0 by default, in which only the length tells a truncated response from a complete one.
+func TestProtobufResponseHasItsLength(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{})
+	body, err := (&reprisev1.LookupRequest{Ids: slices.Repeat([]string{"unknown"}, 10_000)}).MarshalVT()
+	h.requireNoError(err)
+	response, err := h.cluster.GetHTTPClient().Post(h.cluster.GetBaseURL(platform.NodeID{})+servicePath+"Lookup", "application/proto", bytes.NewReader(body))
+	h.requireNoError(err)
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	h.requireNoError(err)
+	if len(answer) < len(body) || response.ContentLength != int64(len(answer)) {
+		t.Errorf("the response has %d bytes and the Content-Length %d, expected equal values above %d", len(answer), response.ContentLength, len(body))
+	}
 }

@@ -205,7 +205,12 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             is_pending, timeout_ms = error.is_cancellation_pending, 2 * timeout_ms
         self.assertTrue((await self.client.lookup_transaction(id)).cancellation_pending)
         await call_bank("POST", f"/replies/{id}")
-        await self.require_error(self.create_faulty_client("lose-response").cancel_transaction(id), "failed_precondition")
+        await self.require_error(self.client.cancel_transaction(id), "failed_precondition")
+        # The client cannot tell a lost response from a delayed request, which could cancel a later stage.
+        await self.require_error(self.create_faulty_client("lose-response").cancel_transaction(id), "outcome_unknown")
+        await self.client.start_transaction("py-committed", "store")
+        await self.wait_for_result("py-committed")
+        await self.require_error(self.create_faulty_client("lose-response").cancel_transaction("py-committed"), "failed_precondition")
         await self.client.terminate_transaction(id)
         outcome = await self.client.wait_for_outcome(id)
         self.assertEqual(outcome.error_code, "terminated")

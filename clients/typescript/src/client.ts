@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Batcher } from "./batcher.js";
 import { type AttemptResult, convertError, RepriseError, WriteAttempts } from "./errors.js";
 import { encodeJson } from "./json.js";
+import { Lookups } from "./lookups.js";
 import { CancellationOrder, waitForActivation } from "./order.js";
 import { OverloadControl } from "./overload.js";
 import { GroupStream, mergeStreams, type Topology } from "./stream.js";
@@ -45,13 +46,13 @@ export class Client {
   readonly #writes: Partial<Record<WriteKind, Batcher<AttemptResult>>> = {};
   readonly #overloadControl = new OverloadControl();
   readonly #order = new CancellationOrder();
-  readonly #lookups: Batcher<Transaction>;
+  readonly #lookups: Lookups;
   #longPollCount = 0;
 
   constructor(options: ClientOptions) {
     this.#transport = new Transport(options);
     this.#timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
-    this.#lookups = new Batcher(this.#transport, "Lookup", "ids", "transactions");
+    this.#lookups = new Lookups(this.#transport);
   }
 
   /** Creates a client from the variables REPRISE_URL, REPRISE_CA and REPRISE_TOKEN. */
@@ -97,9 +98,7 @@ export class Client {
 
   /** Returns the current state. An unknown `id` has the status "not_found". */
   async lookupTransaction<Result = unknown>(id: string, options?: CallOptions): Promise<Transaction<Result>> {
-    const body = encodeJson(id);
-    const deadline = this.#computeDeadline(options);
-    return (await this.#transport.retryQuery(() => this.#lookups.submitItem(body, deadline), deadline)) as Transaction<Result>;
+    return (await this.#lookups.fetchTransaction(id, undefined, this.#computeDeadline(options))) as Transaction<Result>;
   }
 
   /** Returns the transaction once it has ended, or with the status "open" after `timeoutMs`. An unknown `id` fails with "not_found". */
@@ -107,17 +106,19 @@ export class Client {
   waitForOutcome<Result = unknown>(id: string, options: CallOptions): Promise<Outcome<Result> | OpenTransaction>;
   async waitForOutcome(id: string, { timeoutMs = Infinity }: CallOptions = {}): Promise<Outcome | OpenTransaction> {
     const endTime = performance.now() + timeoutMs;
+    let group: bigint | undefined;
     for (let pollCount = 0; ; pollCount++) {
       if (this.#longPollCount >= MAX_LONG_POLLS) {
         await sleep(computeDelayMs(endTime, computeBackoffMs(pollCount)));
       }
-      const transaction = await this.#pollTransaction(id, Math.max(endTime - performance.now(), 1));
+      const transaction = await this.#pollTransaction(id, group, Math.max(endTime - performance.now(), 1));
       if (transaction.status === "not_found") {
         throw new RepriseError("not_found", `no transaction has the ID "${id}"`);
       }
       if (transaction.status !== "open" || performance.now() >= endTime) {
         return transaction;
       }
+      group = transaction.group;
     }
   }
 
@@ -163,10 +164,10 @@ export class Client {
     return this.#transport.retryQuery(() => this.#transport.callMethod(method, body, deadline), deadline);
   }
 
-  async #pollTransaction(id: string, remainingMs: number): Promise<Transaction> {
+  async #pollTransaction(id: string, group: bigint | undefined, remainingMs: number): Promise<Transaction> {
     const timeoutMs = Math.min(this.#timeoutMs, remainingMs + WAIT_GRACE_MS);
     if (this.#longPollCount >= MAX_LONG_POLLS) {
-      return this.lookupTransaction(id, { timeoutMs });
+      return this.#lookups.fetchTransaction(id, group, this.#computeDeadline({ timeoutMs }));
     }
     this.#longPollCount++;
     try {
@@ -179,7 +180,7 @@ export class Client {
       this.#longPollCount--;
     }
     // A node ends a long poll when its token expires. A look-up shows at once whether there is a valid one.
-    return this.lookupTransaction(id, { timeoutMs });
+    return this.#lookups.fetchTransaction(id, group, this.#computeDeadline({ timeoutMs }));
   }
 
   async #submitWrite(

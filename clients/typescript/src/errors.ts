@@ -52,6 +52,7 @@ interface AttemptError {
   caused_abort?: boolean;
   cancellation_pending?: boolean;
   began_cancellation?: boolean;
+  may_cancel_later?: boolean;
   retry_after_ms?: bigint;
   scope?: string;
   refusing_group?: bigint;
@@ -83,18 +84,27 @@ export class WriteAttempts {
   #causedAbort = false;
   wasPending = false;
   #beganCancellation = false;
+  /** An attempt that got no answer from a leader may arrive in a later stage, after the last one was refused. */
+  #mayArriveLater = false;
+  #isLastAttemptPending = false;
+  #mayCancelLater = false;
 
   constructor(private readonly isAbort: boolean) {}
 
   recordFailure(error: RepriseError): void {
-    this.#mayHaveApplied ||= !REFUSAL_CODES.some((code) => code === error.code);
+    const isRefusal = REFUSAL_CODES.some((code) => code === error.code);
+    this.#mayHaveApplied ||= !isRefusal;
+    this.#mayArriveLater ||= !isRefusal && (!this.#isLastAttemptPending || this.#mayCancelLater);
+    this.#isLastAttemptPending = false;
   }
 
   /** Throws the error of a result, if there is one, and records its flags. */
   checkResult({ error }: AttemptResult): void {
     if (error) {
       this.#causedAbort ||= error.caused_abort === true;
-      this.wasPending ||= error.cancellation_pending === true;
+      this.#isLastAttemptPending = error.cancellation_pending === true;
+      this.wasPending ||= this.#isLastAttemptPending;
+      this.#mayCancelLater = error.may_cancel_later === true;
       this.#beganCancellation ||= error.began_cancellation === true;
       throw error.code === "overloaded" ? new OverloadError(error) : new RepriseError(error.code, error.message ?? "");
     }
@@ -107,8 +117,12 @@ export class WriteAttempts {
 
   getFinalError(lastError: RepriseError): RepriseError {
     const { code } = lastError;
-    if (!this.#mayHaveApplied || code === "conflict" || code === "already_used" || (this.isAbort && code === "failed_precondition")) {
+    if (!this.#mayHaveApplied || code === "conflict" || code === "already_used") {
       return lastError;
+    }
+    if (this.isAbort && code === "failed_precondition") {
+      const detail = `an unanswered attempt may still cancel a later stage; the last attempt was refused: ${lastError.detail}`;
+      return this.#mayArriveLater && this.#mayCancelLater ? new RepriseError("outcome_unknown", detail) : lastError;
     }
     const detail = `the write may have taken effect; retry with the same ID: ${lastError.detail}`;
     return new RepriseError("outcome_unknown", detail, this.wasPending && !this.#causedAbort);

@@ -188,7 +188,7 @@ export class Transport {
     if (this.#isClosed) {
       throw new RepriseError("unavailable", "the client is closed");
     }
-    const headers = { "Content-Type": contentType, ...this.#getAuthorization() };
+    const headers = { "Content-Type": contentType, "Reprise-Partial-Lookup": "1", ...this.#getAuthorization() };
     const options = { method: "POST", headers, agent: this.#agent, signal, timeout: ATTEMPT_TIMEOUT_MS };
     const request = (this.#isSecure ? https : http).request(this.#serviceUrl + method, options);
     request.on("timeout", () => request.destroy(new Error(`no data for ${ATTEMPT_TIMEOUT_MS} ms`)));

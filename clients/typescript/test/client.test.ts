@@ -212,7 +212,12 @@ describe("Client", { concurrency: true }, () => {
     const state = await client.lookupTransaction(id);
     assert(state.status === "open" && state.cancellation_pending);
     await fetch(`${BANK_URL}/replies/${id}`, { method: "POST" });
-    await assert.rejects(createFaultyClient("lose-response").cancelTransaction(id), { code: "failed_precondition" });
+    await assert.rejects(client.cancelTransaction(id), { code: "failed_precondition" });
+    // The client cannot tell a lost response from a delayed request, which could cancel a later stage.
+    await assert.rejects(createFaultyClient("lose-response").cancelTransaction(id), { code: "outcome_unknown" });
+    await startStore(client, "ts-committed");
+    await waitForResult("ts-committed");
+    await assert.rejects(createFaultyClient("lose-response").cancelTransaction("ts-committed"), { code: "failed_precondition" });
     await client.terminateTransaction(id);
     const outcome = await client.waitForOutcome(id);
     assert(outcome.status === "aborted" && outcome.error_code === "terminated");

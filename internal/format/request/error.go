@@ -65,6 +65,8 @@ type Error struct {
 	IsCancellationPending bool
 	// BeganCancellation, with IsCancellationPending, means that no earlier attempt had requested it.
 	BeganCancellation bool
+	// MayCancelLater means that the error does not cover an unanswered attempt of this cancellation, which may abort a later stage.
+	MayCancelLater bool
 	// RetryAfter, with Overloaded, is the minimum delay of a retry. The API rounds it up to milliseconds.
 	RetryAfter time.Duration
 	// Scope, with Overloaded, identifies the other writes that would be refused too.

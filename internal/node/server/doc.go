@@ -16,6 +16,7 @@
 //   - Authorization: Bearer TOKEN: Required on a cluster with credentials.
 //   - Reprise-No-Forward: 1: The node answers not_leader instead of forwarding.
 //   - Reprise-Cluster-Id: ID: A node of another cluster answers unavailable. The ID is escaped as in a URL query.
+//   - Reprise-Partial-Lookup: 1: Lookup does not fail for an unavailable group. Its transactions have the status unavailable.
 //   - Reprise-Group: Sent by the Go client and by forwarding nodes: the group and shard map that they expect. Any other
 //     node answers unavailable.
 //

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -179,6 +180,11 @@ type deadlineWriter struct {
 }
 
 func (w deadlineWriter) Write(data []byte) (writtenBytes int, err error) {
+	if w.Header().Get("Content-Type") == "application/proto" {
+		// Connect writes a unary response at once. Without the length, a proxy that uses HTTP/1.0 cannot detect its truncation,
+		// and a prefix of a message may decode.
+		w.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	}
 	_ = w.controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 	for part := range slices.Chunk(data, progressBytes) {
 		w.shares.runTransfer(w.controller.SetWriteDeadline, func() (count int) {

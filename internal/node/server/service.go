@@ -55,6 +55,11 @@ func (s *service) selectRouter(ctx context.Context) *routing.Router {
 	return s.forwardingRouter
 }
 
+func hasHeader(ctx context.Context, name string) bool {
+	call, exists := connect.CallInfoForHandlerContext(ctx)
+	return exists && call.RequestHeader().Get(name) != ""
+}
+
 func (s *service) checkGroup(group uint32) *reprisev1.Error {
 	return validation.CheckGroup(group, len(s.forwardingRouter.GetTopology().Groups))
 }
@@ -121,12 +126,14 @@ func (s *service) Lookup(ctx context.Context, request *reprisev1.LookupRequest) 
 		return nil, err
 	}
 	var responseBytes atomic.Int64
-	response, err := s.selectRouter(ctx).LookupWithLimit(ctx, request, func(chunk *reprisev1.LookupResponse) error {
+	checkChunk := func(chunk *reprisev1.LookupResponse) error {
 		if responseBytes.Add(int64(chunk.SizeVT())) > limits.MaxLookupBytes && len(request.Ids) > 1 {
 			return validation.NewError("ids", "the transactions exceed the limit of %d bytes; look up fewer IDs", limits.MaxLookupBytes)
 		}
 		return getShares(ctx).chargeResponse(chunk, len(chunk.Transactions)*itemBytes)
-	})
+	}
+	options := routing.LookupOptions{CheckChunk: checkChunk, IsPartial: hasHeader(ctx, rpc.PartialLookupHeader)}
+	response, err := s.selectRouter(ctx).LookupWithOptions(ctx, request, options)
 	getCaller(ctx).filterTransactions(response.GetTransactions()...)
 	return EncodeResult(response, err)
 }
@@ -170,7 +177,7 @@ func (s *service) FindName(
 }
 
 func (s *service) GetTopology(ctx context.Context, _ *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
-	if call, exists := connect.CallInfoForHandlerContext(ctx); exists && call.RequestHeader().Get(rpc.ConfirmTopologyHeader) != "" && !s.confirmShardMap(ctx) {
+	if hasHeader(ctx, rpc.ConfirmTopologyHeader) && !s.confirmShardMap(ctx) {
 		return nil, rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "no leader has confirmed the shard map"))
 	}
 	return s.forwardingRouter.GetTopology(), nil

@@ -8,10 +8,12 @@ import (
 // WriteFailures summarizes the failed attempts of one write. The zero value has none.
 //
 // Invariant: once an attempt may have taken effect, the write ends in success, CONFLICT or OUTCOME_UNKNOWN. A conflict
-// proves that the ID belongs to another write; a cancellation may also end in FAILED_PRECONDITION, which proves that
-// no attempt has aborted or can abort the transaction. Any other refusal says nothing about the earlier attempt.
+// proves that the ID belongs to another write; a cancellation may also end in FAILED_PRECONDITION, if the transaction has
+// committed or every attempt was answered. Any other refusal says nothing about the earlier attempt.
 type WriteFailures struct {
-	mayHaveApplied    bool
+	mayHaveApplied bool
+	// mayArriveLater is set once an attempt got no answer from a leader.
+	mayArriveLater    bool
 	causedAbort       bool
 	beganCancellation bool
 	lastErr           *request.Error
@@ -22,6 +24,7 @@ type WriteFailures struct {
 // RecordFailure records that an attempt failed with err.
 func (f *WriteFailures) RecordFailure(err *request.Error) {
 	f.mayHaveApplied = f.mayHaveApplied || !err.Code.IsRefusal()
+	f.mayArriveLater = f.mayArriveLater || !err.Code.IsRefusal() && (!err.IsCancellationPending || err.MayCancelLater)
 	f.causedAbort = f.causedAbort || err.CausedAbort
 	if err.IsCancellationPending {
 		f.pendingErr = err
@@ -39,14 +42,20 @@ func (f *WriteFailures) IsDuplicate(result request.WriteResult) bool {
 // GetFinalError returns the error to report when no further attempt on group will be made.
 func (f *WriteFailures) GetFinalError(kind request.WriteKind, group int) *request.Error {
 	switch code := f.lastErr.GetCode(); {
-	case code == request.Conflict, code == request.AlreadyUsed, code == request.FailedPrecondition && kind.IsAbort():
+	case code == request.Conflict, code == request.AlreadyUsed:
 		return f.lastErr
+	case code == request.FailedPrecondition && kind.IsAbort():
+		if !f.mayArriveLater || !f.lastErr.MayCancelLater {
+			return f.lastErr
+		}
+		return request.NewError(request.OutcomeUnknown,
+			"an unanswered attempt may still cancel a later stage; the last attempt was refused: %s", f.lastErr.Message)
 	case f.mayHaveApplied:
 		err := request.NewError(request.OutcomeUnknown,
 			"the write may have taken effect in group %d; retry with the same ID: %s", group, f.lastErr.Message)
 		err.CausedAbort, err.IsCancellationPending = f.causedAbort, f.pendingErr != nil && !f.causedAbort
 		if err.IsCancellationPending {
-			err.Message, err.BeganCancellation = f.pendingErr.Message, f.beganCancellation
+			err.Message, err.BeganCancellation, err.MayCancelLater = f.pendingErr.Message, f.beganCancellation, f.mayArriveLater
 		}
 		return err
 	case f.lastErr == nil:

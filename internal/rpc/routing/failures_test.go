@@ -19,3 +19,29 @@ func TestOnlyConflictResolvesAnUnknownOutcome(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalOfAnOpenTransactionCoversOnlyAnsweredCancellations(t *testing.T) {
+	unanswered, pending := &request.Error{Code: request.OutcomeUnknown}, &request.Error{Code: request.OutcomeUnknown, IsCancellationPending: true}
+	committed, open := &request.Error{Code: request.FailedPrecondition}, &request.Error{Code: request.FailedPrecondition, MayCancelLater: true}
+	combineErrors := func(errs ...*request.Error) *request.Error {
+		var failures WriteFailures
+		for _, err := range errs {
+			failures.RecordFailure(err)
+		}
+		return failures.GetFinalError(request.Cancellation, 0)
+	}
+	for name, test := range map[string]struct {
+		actual   *request.Error
+		expected request.Code
+	}{
+		"no earlier attempt":       {combineErrors(open), request.FailedPrecondition},
+		"pending":                  {combineErrors(combineErrors(pending), open), request.FailedPrecondition},
+		"unanswered and committed": {combineErrors(unanswered, committed), request.FailedPrecondition},
+		"unanswered":               {combineErrors(unanswered, pending, open), request.OutcomeUnknown},
+		"unanswered in a node":     {combineErrors(combineErrors(unanswered, pending), open), request.OutcomeUnknown},
+	} {
+		if test.actual.Code != test.expected {
+			t.Errorf("%s: the final error is %v, expected the code %d", name, test.actual, test.expected)
+		}
+	}
+}

@@ -25,16 +25,23 @@ const (
 
 // Lookup returns the state of any number of transactions, in the order of request.Ids.
 func (r *Router) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
-	return r.LookupWithLimit(ctx, request, nil)
+	return r.LookupWithOptions(ctx, request, LookupOptions{})
 }
 
-// LookupWithLimit is Lookup, but fails with the error of checkChunk, which it calls concurrently with each response of a
-// node. If checkChunk is nil, it splits a chunk whose response is too large for a node.
-func (r *Router) LookupWithLimit(ctx context.Context, request *reprisev1.LookupRequest,
-	checkChunk func(*reprisev1.LookupResponse) error) (*reprisev1.LookupResponse, error) {
+// LookupOptions are those of a node that serves a look-up.
+type LookupOptions struct {
+	// CheckChunk is called concurrently with each response of a node, and its error fails the look-up. If it is nil, a chunk
+	// whose response is too large for a node is split.
+	CheckChunk func(*reprisev1.LookupResponse) error
+	// IsPartial has the effect of rpc.PartialLookupHeader.
+	IsPartial bool
+}
+
+// LookupWithOptions is Lookup with options.
+func (r *Router) LookupWithOptions(ctx context.Context, request *reprisev1.LookupRequest, options LookupOptions) (*reprisev1.LookupResponse, error) {
 	transactions := make([]*reprisev1.Transaction, len(request.Ids))
 	for slices.Contains(transactions, nil) {
-		if err := r.lookUpMissing(ctx, request, checkChunk, transactions); err != nil {
+		if err := r.lookUpMissing(ctx, request, options, transactions); err != nil {
 			return nil, err
 		}
 	}
@@ -43,7 +50,7 @@ func (r *Router) LookupWithLimit(ctx context.Context, request *reprisev1.LookupR
 
 // lookUpMissing sets the nil elements of transactions, except those of a group from which one of them has moved.
 func (r *Router) lookUpMissing(ctx context.Context, request *reprisev1.LookupRequest,
-	checkChunk func(*reprisev1.LookupResponse) error, transactions []*reprisev1.Transaction) error {
+	options LookupOptions, transactions []*reprisev1.Transaction) error {
 	shardMap := r.GetShardMap()
 	indexesByGroup := make([][]int, shardMap.GetGroupCount())
 	for index, id := range request.Ids {
@@ -69,13 +76,19 @@ func (r *Router) lookUpMissing(ctx context.Context, request *reprisev1.LookupReq
 				if errors.Is(err, ErrShardMoved) {
 					return nil
 				}
+				if options.IsPartial && ctx.Err() == nil && rpc.DecodeError(err).GetCode() == rpc.Unavailable {
+					for _, index := range indexes {
+						transactions[index] = &reprisev1.Transaction{Id: request.Ids[index], Group: uint32(group), Status: reprisev1.TransactionStatus_TRANSACTION_STATUS_UNAVAILABLE}
+					}
+					return nil
+				}
 				// The IDs have passed validation, so only the size of the response can be invalid.
-				if checkChunk == nil && size > 1 && rpc.DecodeError(err).GetCode() == rpc.InvalidArgument {
+				if options.CheckChunk == nil && size > 1 && rpc.DecodeError(err).GetCode() == rpc.InvalidArgument {
 					size /= 2
 					continue
 				}
-				if err == nil && checkChunk != nil {
-					err = checkChunk(response)
+				if err == nil && options.CheckChunk != nil {
+					err = options.CheckChunk(response)
 				}
 				indexes, failures[group] = indexes[size:], err
 			}

@@ -12,6 +12,7 @@ from typing import Any, Self
 from ._batcher import Batcher
 from ._errors import RepriseError, WriteAttempts
 from ._json import encode_json
+from ._lookups import Lookups
 from ._order import CancellationOrder, wait_for_activation
 from ._overload import OverloadControl
 from ._stream import GroupStream, merge_streams
@@ -51,7 +52,7 @@ class Client:
         self._writes = {kind: Batcher(self._transport, "Submit", kind, kind) for kind in ("starts", "sends", "publications", *ABORT_KINDS)}
         self._overload_control = OverloadControl()
         self._order = CancellationOrder()
-        self._lookups = Batcher(self._transport, "Lookup", "ids", "transactions")
+        self._lookups = Lookups(self._transport)
         self._long_polls = asyncio.Semaphore(MAX_LONG_POLLS)
 
     @classmethod
@@ -132,22 +133,23 @@ class Client:
 
     async def lookup_transaction(self, id: str, *, timeout_ms: float | None = None) -> Transaction:
         """Returns the current state. An unknown `id` has the status "not_found"."""
-        body, deadline = encode_json(id), self._compute_deadline(timeout_ms)
-        return decode_transaction(await self._transport.retry_query(lambda: self._lookups.submit_item(body, deadline), deadline))
+        return await self._look_up_in_group(id, None, timeout_ms)
 
     async def wait_for_outcome(self, id: str, *, timeout_ms: float = math.inf) -> Transaction:
         """Returns the transaction once it has ended, or with the status "open" after `timeout_ms`. An unknown `id` raises "not_found"."""
         end_time = time.monotonic() + timeout_ms / 1000
         poll_count = 0
+        group = None
         while True:
             if self._long_polls.locked():
                 await asyncio.sleep(min(compute_backoff(poll_count), end_time - time.monotonic()))
-            transaction = await self._poll_transaction(id, max(end_time - time.monotonic(), 0.001))
+            transaction = await self._poll_transaction(id, group, max(end_time - time.monotonic(), 0.001))
             if transaction.status == "not_found":
                 raise RepriseError("not_found", f"no transaction has the ID {id!r}")
             if transaction.status != "open" or time.monotonic() >= end_time:
                 return transaction
             poll_count += 1
+            group = transaction.group
 
     async def read_snapshot(self, keys: Iterable[CounterKey | MapKey], *, timeout_ms: float | None = None) -> Snapshot:
         """Reads committed counters and map entries at one timestamp, also across groups."""
@@ -194,10 +196,13 @@ class Client:
         body, deadline = encode_json(request), self._compute_deadline(timeout_ms)
         return await self._transport.retry_query(lambda: self._transport.call_method(method, body, deadline), deadline)
 
-    async def _poll_transaction(self, id: str, remaining_seconds: float) -> Transaction:
+    async def _look_up_in_group(self, id: str, group: int | None, timeout_ms: float | None) -> Transaction:
+        return decode_transaction(await self._lookups.fetch_transaction(id, group, self._compute_deadline(timeout_ms)))
+
+    async def _poll_transaction(self, id: str, group: int | None, remaining_seconds: float) -> Transaction:
         timeout_ms = min(self._timeout_ms, (remaining_seconds + WAIT_GRACE_SECONDS) * 1000)
         if self._long_polls.locked():
-            return await self.lookup_transaction(id, timeout_ms=timeout_ms)
+            return await self._look_up_in_group(id, group, timeout_ms)
         poll_ms = math.ceil(min(remaining_seconds * 1000, LONG_POLL_SECONDS * 1000, timeout_ms / 2))
         try:
             async with self._long_polls:
@@ -206,7 +211,7 @@ class Client:
             if error.code != "unauthenticated":
                 raise
         # A node ends a long poll when its token expires. A look-up shows at once whether there is a valid one.
-        return await self.lookup_transaction(id, timeout_ms=timeout_ms)
+        return await self._look_up_in_group(id, group, timeout_ms)
 
     async def _submit_write(self, kind: str, request: dict[str, object], timeout_ms: float | None) -> WriteResult:
         body = encode_json({name: value for name, value in request.items() if value is not (ABSENT if name in PAYLOAD_FIELDS else None)})

@@ -62,15 +62,21 @@ class WriteAttempts:
     def __init__(self, is_abort: bool) -> None:
         self._is_abort = is_abort
         self._may_have_applied = self._caused_abort = self.was_pending = self._began_cancellation = False
+        # An attempt that got no answer from a leader may arrive in a later stage, after the last one was refused.
+        self._may_arrive_later = self._is_last_attempt_pending = self._may_cancel_later = False
 
     def record_failure(self, error: RepriseError) -> None:
         self._may_have_applied |= error.code not in REFUSAL_CODES
+        self._may_arrive_later |= error.code not in REFUSAL_CODES and (not self._is_last_attempt_pending or self._may_cancel_later)
+        self._is_last_attempt_pending = False
 
     def check_result(self, result: dict[str, Any]) -> None:
         """Raises the error in `result`, if there is one, and records its flags."""
         if error := result.get("error"):
             self._caused_abort |= error.get("caused_abort", False)
-            self.was_pending |= error.get("cancellation_pending", False)
+            self._is_last_attempt_pending = error.get("cancellation_pending", False)
+            self.was_pending |= self._is_last_attempt_pending
+            self._may_cancel_later = error.get("may_cancel_later", False)
             self._began_cancellation |= error.get("began_cancellation", False)
             if error["code"] == "overloaded":
                 raise OverloadError("overloaded", error.get("message", ""), error)
@@ -82,7 +88,12 @@ class WriteAttempts:
 
     def get_final_error(self, last_error: RepriseError) -> RepriseError:
         code = last_error.code
-        if not self._may_have_applied or code in ("conflict", "already_used") or (self._is_abort and code == "failed_precondition"):
+        if not self._may_have_applied or code in ("conflict", "already_used"):
             return last_error
+        if self._is_abort and code == "failed_precondition":
+            if not (self._may_arrive_later and self._may_cancel_later):
+                return last_error
+            message = f"an unanswered attempt may still cancel a later stage; the last attempt was refused: {last_error.message}"
+            return RepriseError("outcome_unknown", message)
         message = f"the write may have taken effect; retry with the same ID: {last_error.message}"
         return RepriseError("outcome_unknown", message, self.was_pending and not self._caused_abort)

@@ -173,7 +173,7 @@ class Transport:
     async def _post_body(self, method: str, content_type: str, body: bytes) -> aiohttp.ClientResponse:
         if self._session.closed:
             raise RepriseError("unavailable", "the client is closed")
-        headers = {"Content-Type": content_type, "Accept-Encoding": "identity", **self._get_authorization()}
+        headers = {"Content-Type": content_type, "Accept-Encoding": "identity", "Reprise-Partial-Lookup": "1", **self._get_authorization()}
         response = await self._session.post(self._service_url + method, data=body, headers=headers, allow_redirects=False)
         if response.status != 200:
             async with response:

@@ -60,10 +60,9 @@ func (w *write) awaitsOutcome(isOpen bool) bool {
 func (a *Controller) answerCancellation(w *write) {
 	switch w.cancelStatus {
 	case engine.CancelDisabled:
-		w.rejection = request.NewError(request.FailedPrecondition,
-			"the program of transaction %q has disabled cancellation", w.cancelledID)
+		w.rejection = newStageRefusal("the program of transaction %q has disabled cancellation", w.cancelledID)
 	case engine.CancelProtected:
-		w.rejection = request.NewError(request.FailedPrecondition,
+		w.rejection = newStageRefusal(
 			"transaction %q has sent a request that may have been processed, and its program does not allow an abort; "+
 				"Terminate overrides that", w.cancelledID)
 	case engine.CancelNotOpen, engine.CancelPending, engine.CancelJoined:
@@ -76,6 +75,13 @@ func (a *Controller) answerCancellation(w *write) {
 	case engine.CancelAccepted:
 	}
 	a.finishWrite(w)
+}
+
+// newStageRefusal refuses a cancellation for a reason that ends with the transaction's present stage at the latest.
+func newStageRefusal(format string, arguments ...any) *request.Error {
+	err := request.NewError(request.FailedPrecondition, format, arguments...)
+	err.MayCancelLater = true
+	return err
 }
 
 // checkCancelledID has a cancellation that found no open transaction retried if its ID is reserved, or has started
