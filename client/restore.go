@@ -38,18 +38,30 @@ func (c *Client) ListHeldRequests(ctx context.Context) (requests []UnresolvedReq
 }
 
 // ReleaseEndpoint gives held requests the replies in processed, which must have every request that the endpoint's service
-// has processed since the backup. It then ends the hold, and sends the other requests. If the result has orphans, it fails
-// with [ErrFailedPrecondition] and sends nothing. Repeating the call is safe.
+// has processed since the backup. If the result has orphans, it fails with [ErrFailedPrecondition]. The call for the last
+// held endpoint ends all holds, and sends the other requests. Repeating the call is safe.
 //
 // A request stays held if its transaction's deadline precedes sourceStopTime, because the source has aborted that transaction.
 // The zero time stands for the present.
 func (c *Client) ReleaseEndpoint(ctx context.Context, endpoint string, processed []ProcessedRequest, sourceStopTime time.Time) (ReleaseResult, error) {
-	if sourceStopTime.IsZero() {
-		sourceStopTime = time.Now()
-	}
 	return runRestoreCall(ctx, c, func(ctx context.Context, cluster reconcile.Cluster) (ReleaseResult, error) {
-		return reconcile.Release(ctx, cluster, endpoint, processed, sourceStopTime)
+		return reconcile.Release(ctx, cluster, endpoint, processed, getSourceStopTime(sourceStopTime))
 	})
+}
+
+// ReleaseEndpointAlone is [Client.ReleaseEndpoint], except that it does not wait for the other endpoints. A transaction that has
+// paid through one of those in the source can then pay through endpoint too.
+func (c *Client) ReleaseEndpointAlone(ctx context.Context, endpoint string, processed []ProcessedRequest, sourceStopTime time.Time) (ReleaseResult, error) {
+	return runRestoreCall(ctx, c, func(ctx context.Context, cluster reconcile.Cluster) (ReleaseResult, error) {
+		return reconcile.ReleaseAlone(ctx, cluster, endpoint, processed, getSourceStopTime(sourceStopTime))
+	})
+}
+
+func getSourceStopTime(chosen time.Time) time.Time {
+	if chosen.IsZero() {
+		return time.Now()
+	}
+	return chosen
 }
 
 // BookRequests is [Client.ReleaseEndpoint], except that it keeps the hold and sends nothing.

@@ -617,3 +617,6 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Waits for a healthy group failed while another group was down](waits-fail-beside-a-failed-group.md)
 - [A truncated response passed for a complete one behind nginx](truncated-response-behind-nginx.md)
 - [Extreme values in every field of the API](extreme-values-in-every-field.md)
+- [The release of one endpoint paid what the source had paid through another](release-ignored-other-endpoints.md)
+- [Extended deadlines made a restore hold the wrong transactions](extension-confused-restore-holds.md)
+- [A restore undid an abort that the archive had](archived-abort-was-undone.md)

@@ -31,7 +31,7 @@ An independent test found none of 4,678 reported aborts undone under load. It al
 The earlier argument, that only clients know them, holds for a backup. An archive has the log after the cut, which `restore orphans` replays anyway. It now adds a dismissed line for each abort, so the release
 holds all requests of that ID, in every group and for good. The operator terminates or resolves them.
 
-Aborts that no log has remain unknown, by [the argument for backups](limits-of-a-restore.md).
+That [covered only requests, and only lossy restores](archived-abort-was-undone.md). Aborts that no log has remain unknown, by [the argument for backups](limits-of-a-restore.md).
 
 ## A list that lacks a payment, and a held request in a follow-up
 

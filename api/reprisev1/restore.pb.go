@@ -187,8 +187,10 @@ type HeldEndpoint struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The time of the first backup since the last release of the endpoint.
 	BackupTimeMicros int64 `protobuf:"varint,2,opt,name=backup_time_micros,json=backupTimeMicros,proto3" json:"backup_time_micros,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Its release has found no orphan, and waits for that of the other endpoints.
+	IsReconciled  bool `protobuf:"varint,3,opt,name=is_reconciled,json=isReconciled,proto3" json:"is_reconciled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeldEndpoint) Reset() {
@@ -233,6 +235,13 @@ func (x *HeldEndpoint) GetBackupTimeMicros() int64 {
 		return x.BackupTimeMicros
 	}
 	return 0
+}
+
+func (x *HeldEndpoint) GetIsReconciled() bool {
+	if x != nil {
+		return x.IsReconciled
+	}
+	return false
 }
 
 type FindSourceRequestsRequest struct {
@@ -390,8 +399,11 @@ type UpdateRestoreRequest struct {
 	ResumesTimers bool `protobuf:"varint,5,opt,name=resumes_timers,json=resumesTimers,proto3" json:"resumes_timers,omitempty"`
 	// Further requests of a transaction whose deadline is not after this time are held, also after the release of their endpoint.
 	SourceStopTimeMicros int64 `protobuf:"varint,6,opt,name=source_stop_time_micros,json=sourceStopTimeMicros,proto3" json:"source_stop_time_micros,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Sets HeldEndpoint.is_reconciled of compared_endpoint.
+	ComparedEndpoint string `protobuf:"bytes,7,opt,name=compared_endpoint,json=comparedEndpoint,proto3" json:"compared_endpoint,omitempty"`
+	IsReconciled     bool   `protobuf:"varint,8,opt,name=is_reconciled,json=isReconciled,proto3" json:"is_reconciled,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UpdateRestoreRequest) Reset() {
@@ -466,6 +478,20 @@ func (x *UpdateRestoreRequest) GetSourceStopTimeMicros() int64 {
 	return 0
 }
 
+func (x *UpdateRestoreRequest) GetComparedEndpoint() string {
+	if x != nil {
+		return x.ComparedEndpoint
+	}
+	return ""
+}
+
+func (x *UpdateRestoreRequest) GetIsReconciled() bool {
+	if x != nil {
+		return x.IsReconciled
+	}
+	return false
+}
+
 type UpdateRestoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -520,24 +546,27 @@ const file_reprise_v1_restore_proto_rawDesc = "" +
 	"\rheld_id_count\x18\b \x01(\x04R\vheldIdCount\x12+\n" +
 	"\x11has_configuration\x18\t \x01(\bR\x10hasConfiguration\x121\n" +
 	"\x14configured_endpoints\x18\n" +
-	" \x03(\tR\x13configuredEndpoints\"P\n" +
+	" \x03(\tR\x13configuredEndpoints\"u\n" +
 	"\fHeldEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\x12backup_time_micros\x18\x02 \x01(\x03R\x10backupTimeMicros\"F\n" +
+	"\x12backup_time_micros\x18\x02 \x01(\x03R\x10backupTimeMicros\x12#\n" +
+	"\ris_reconciled\x18\x03 \x01(\bR\fisReconciled\"F\n" +
 	"\x19FindSourceRequestsRequest\x12)\n" +
 	"\x10idempotency_keys\x18\x01 \x03(\tR\x0fidempotencyKeys\"S\n" +
 	"\x1aFindSourceRequestsResponse\x125\n" +
 	"\brequests\x18\x01 \x03(\v2\x19.reprise.v1.SourceRequestR\brequests\"U\n" +
 	"\rSourceRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
-	"\tbody_hash\x18\x02 \x01(\x04R\bbodyHash\"\xa2\x02\n" +
+	"\tbody_hash\x18\x02 \x01(\x04R\bbodyHash\"\xf4\x02\n" +
 	"\x14UpdateRestoreRequest\x123\n" +
 	"\aorphans\x18\x01 \x03(\v2\x19.reprise.v1.SourceRequestR\aorphans\x12\x19\n" +
 	"\bheld_ids\x18\x02 \x03(\tR\aheldIds\x12+\n" +
 	"\x11released_endpoint\x18\x03 \x01(\tR\x10releasedEndpoint\x12/\n" +
 	"\x13ends_reconciliation\x18\x04 \x01(\bR\x12endsReconciliation\x12%\n" +
 	"\x0eresumes_timers\x18\x05 \x01(\bR\rresumesTimers\x125\n" +
-	"\x17source_stop_time_micros\x18\x06 \x01(\x03R\x14sourceStopTimeMicros\"\x17\n" +
+	"\x17source_stop_time_micros\x18\x06 \x01(\x03R\x14sourceStopTimeMicros\x12+\n" +
+	"\x11compared_endpoint\x18\a \x01(\tR\x10comparedEndpoint\x12#\n" +
+	"\ris_reconciled\x18\b \x01(\bR\fisReconciled\"\x17\n" +
 	"\x15UpdateRestoreResponse2\x9f\x02\n" +
 	"\x0eRestoreService\x12R\n" +
 	"\x10GetRestoreStatus\x12#.reprise.v1.GetRestoreStatusRequest\x1a\x19.reprise.v1.RestoreStatus\x12c\n" +

@@ -13,7 +13,7 @@ import (
 )
 
 func newQuarantineCommand(flags *clusterFlags) *cobra.Command {
-	return newCommandGroup(flags, "quarantine", "List and repair the keys that an earlier release may have damaged, and their readers",
+	return newCommandGroup(flags, "quarantine", "List and repair the keys that an earlier release may have damaged, their readers, and the aborts that a restore has undone",
 		newQuarantineListCommand(flags), newQuarantineSetCommand(flags), newQuarantineReleaseCommand(flags))
 }
 
@@ -85,7 +85,7 @@ func newQuarantineSetCommand(flags *clusterFlags) *cobra.Command {
 
 func newQuarantineReleaseCommand(flags *clusterFlags) *cobra.Command {
 	return &cobra.Command{
-		Use: "release ID", Short: "Let a quarantined transaction continue with the values that it has read", Args: cobra.ExactArgs(1),
+		Use: "release ID", Short: "Let a quarantined transaction continue with the values that it has read, or despite its abort in a restore's source", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return endQuarantine(command, flags, &reprisev1.EndQuarantineRequest{TransactionId: arguments[0]}, arguments[0])
 		},

@@ -14,18 +14,20 @@ import (
 
 func newRestoreSealCommand() *cobra.Command {
 	var stopsSource bool
+	var temporaryDirectory string
 	command := &cobra.Command{
 		Use:   "seal PLAN",
 		Short: "Stop the source of a restore for good, and fix the archive's cut",
 		Long: `Stop the source of a restore for good, and fix the archive's cut. PLAN is the plan.json of 'reprise restore plan'.
 
 A node that still runs sends no request with effects 10s later, and stops serving when it finds the seal. This cannot be
-undone. The command waits for the source's last requests if the restore depends on them, and can be repeated.`,
+undone. The command waits for the source's last requests if the restore depends on them, and can be repeated.
+If the archive continues after the cut, it replays that part to find the aborts, one group at a time.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			source, err := restore.OpenPlan(command.Context(), arguments[0])
 			if err == nil {
-				err = source.Seal(stopsSource)
+				err = source.Seal(command.Context(), stopsSource, temporaryDirectory)
 			}
 			if err != nil {
 				return err
@@ -42,6 +44,7 @@ undone. The command waits for the source's last requests if the restore depends 
 		},
 	}
 	command.Flags().BoolVar(&stopsSource, "stop-source", false, "seal even if the archive has advanced in the last minute")
+	registerTemporaryDirectoryFlag(command, &temporaryDirectory)
 	return command
 }
 
@@ -54,7 +57,7 @@ func newRestoreOrphansCommand() *cobra.Command {
 
 The output is a file for 'reprise restore release --processed'. A line has no "reply" if the source has recorded none.
 Ask the service about each such key: add its reply, or delete the line if it has not processed the request.
-Keep the lines with "dismiss": each names a transaction that the source has aborted, so that the release holds its requests.`,
+Each line with "dismiss" names a transaction that the source has aborted, and whose requests stay held.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			source, err := restore.OpenPlan(command.Context(), arguments[0])
@@ -81,6 +84,10 @@ Keep the lines with "dismiss": each names a transaction that the source has abor
 			return printJSONLines(command, orphans)
 		},
 	}
-	command.Flags().StringVar(&temporaryDirectory, "temp-dir", os.TempDir(), "the `DIRECTORY` for the state of one group")
+	registerTemporaryDirectoryFlag(command, &temporaryDirectory)
 	return command
+}
+
+func registerTemporaryDirectoryFlag(command *cobra.Command, directory *string) {
+	command.Flags().StringVar(directory, "temp-dir", os.TempDir(), "the `DIRECTORY` for the state of one group")
 }

@@ -159,6 +159,10 @@ func printRestoreSteps(output io.Writer, summary restore.Summary) {
 		fmt.Fprintf(output, "The source has no such cut, so this is the state of cluster %s.\n", summary.PredecessorID)
 	}
 	fmt.Fprintf(output, "Clients must repeat their writes from %s.\n", formatCutTime(summary.CutTime))
+	if summary.AbortCount > 0 {
+		fmt.Fprintf(output, "The source has aborted %d transactions after the cut. Their requests are held, and each is quarantined before it commits.\n",
+			summary.AbortCount)
+	}
 	if len(summary.HeldEndpoints) > 0 {
 		fmt.Fprintf(output, "Requests with effects are held. Get the requests that each service has processed from %s to %s, and run:\n",
 			summary.ListStartTime.Format(time.RFC3339), summary.ListEndTime.Format(time.RFC3339))

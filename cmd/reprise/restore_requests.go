@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,19 +72,21 @@ func readProcessedRequests(path string) ([]client.ProcessedRequest, error) {
 }
 
 type releaseOutput struct {
-	BookedCount int `json:"booked_count"`
-	SentCount   int `json:"sent_count"`
-	HeldCount   int `json:"held_count"`
+	BookedCount      int      `json:"booked_count"`
+	SentCount        int      `json:"sent_count"`
+	HeldCount        int      `json:"held_count"`
+	AwaitedEndpoints []string `json:"awaited_endpoints,omitempty"`
 }
 
 func newRestoreReleaseCommand() *cobra.Command {
 	var flags clusterFlags
 	var listPath, stopTimeText string
-	var booksOnly bool
+	var booksOnly, isAlone bool
 	command := &cobra.Command{
 		Use:   "release ENDPOINT --processed FILE",
 		Short: "Book the requests that the source cluster made to an endpoint, and send the others",
 		Long: `Book the requests that the source cluster made to an endpoint, end its hold, and send the other held requests.
+If several endpoints are held, the release of the last one ends all holds.
 
 FILE has one JSON line for each request that the service has processed since the time that 'reprise restore status'
 shows. An empty file states that there is none.
@@ -109,6 +112,8 @@ that transaction. End it with 'reprise tx terminate', or resolve the request.`,
 				var result client.ReleaseResult
 				if booksOnly {
 					result, err = cluster.BookRequests(ctx, arguments[0], processed)
+				} else if isAlone {
+					result, err = cluster.ReleaseEndpointAlone(ctx, arguments[0], processed, stopTime)
 				} else {
 					result, err = cluster.ReleaseEndpoint(ctx, arguments[0], processed, stopTime)
 				}
@@ -120,10 +125,15 @@ that transaction. End it with 'reprise tx terminate', or resolve the request.`,
 					fmt.Fprintln(command.ErrOrStderr(), "Warning: the endpoint was not held, so orphans are not detected. Dismiss each line that is new and not yet booked.")
 				}
 				if flags.printsJSON {
-					return printJSON(command, releaseOutput{result.BookedCount, result.SentCount, len(result.Held)})
+					return printJSON(command, releaseOutput{result.BookedCount, result.SentCount, len(result.Held), result.AwaitedEndpoints})
 				}
 				if booksOnly && !result.WasReleased {
 					fmt.Fprintf(command.OutOrStdout(), "Booked %d replies; %s stays held.\n", result.BookedCount, arguments[0])
+					return nil
+				}
+				if len(result.AwaitedEndpoints) > 0 {
+					fmt.Fprintf(command.OutOrStdout(), "Booked %d replies; %s stays held until the release of %s.\n",
+						result.BookedCount, arguments[0], strings.Join(result.AwaitedEndpoints, ", "))
 					return nil
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Released %s: booked %d replies and sent %d requests.\n", arguments[0], result.BookedCount, result.SentCount)
@@ -138,6 +148,8 @@ that transaction. End it with 'reprise tx terminate', or resolve the request.`,
 	command.Flags().StringVar(&listPath, "processed", "", "the `FILE` with the requests that the service has processed")
 	command.Flags().StringVar(&stopTimeText, "source-stopped-at", "now", "the `TIME` that 'reprise restore plan' has got")
 	command.Flags().BoolVar(&booksOnly, "book-only", false, "book the replies and report the orphans, but keep the hold and send nothing")
+	command.Flags().BoolVar(&isAlone, "alone", false, "do not wait for the other endpoints; this pays twice if the source has paid the same work through one of them")
+	command.MarkFlagsMutuallyExclusive("book-only", "alone")
 	cobra.CheckErr(command.MarkFlagRequired("processed"))
 	return command
 }

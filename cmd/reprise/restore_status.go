@@ -40,6 +40,7 @@ type heldEndpointOutput struct {
 	Name          string    `json:"name"`
 	ListStartTime time.Time `json:"list_start_time"`
 	IsConfigured  bool      `json:"is_configured"`
+	IsReconciled  bool      `json:"is_reconciled"`
 }
 
 func newRestoreStatusOutput(statuses []*reprisev1.RestoreStatus, held []client.UnresolvedRequest) restoreStatusOutput {
@@ -68,7 +69,7 @@ func newRestoreStatusOutput(statuses []*reprisev1.RestoreStatus, held []client.U
 	for _, endpoint := range reconcile.ListHeldEndpoints(statuses) {
 		output.HeldEndpoints = append(output.HeldEndpoints, heldEndpointOutput{
 			Name: endpoint.Name, ListStartTime: restore.GetListStartTime(time.UnixMicro(endpoint.BackupTimeMicros)),
-			IsConfigured: slices.Contains(statuses[0].ConfiguredEndpoints, endpoint.Name),
+			IsConfigured: slices.Contains(statuses[0].ConfiguredEndpoints, endpoint.Name), IsReconciled: endpoint.IsReconciled,
 		})
 	}
 	return output
@@ -103,6 +104,9 @@ func printRestoreStatus(ctx context.Context, command *cobra.Command, cluster *cl
 	table.addRow("Held IDs:", status.HeldIDCount)
 	for _, endpoint := range status.HeldEndpoints {
 		text := fmt.Sprintf("%s, whose release needs the requests since %s", endpoint.Name, endpoint.ListStartTime.Format(time.RFC3339))
+		if endpoint.IsReconciled {
+			text = endpoint.Name + ", until the other endpoints are released too"
+		}
 		if !endpoint.IsConfigured {
 			text += "; it is not in the topology"
 		}

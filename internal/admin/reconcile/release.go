@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -26,23 +28,33 @@ type Result struct {
 	Orphans []ProcessedRequest
 	// WasReleased means that the hold had ended before the call, which therefore could not detect orphans.
 	WasReleased bool
-	// Held has the endpoint's requests that still wait. After a release, each is in doubt, has a held ID or has expired.
+	// AwaitedEndpoints is not empty if the endpoint stays held until these others are released too.
+	AwaitedEndpoints []string
+	// Held has the endpoint's requests that still wait. After a release, it covers all endpoints that are no longer held, and
+	// each request is in doubt, has a held ID or has expired.
 	Held []*reprisev1.UnresolvedRequest
 }
 
 type release struct {
 	Result
-	cluster        Cluster
-	endpoint       string
-	keepsHold      bool
-	sourceStopTime time.Time
+	cluster                          Cluster
+	endpoint                         string
+	keepsHold, ignoresOtherEndpoints bool
+	sourceStopTime                   time.Time
 }
 
-// Release books the replies of the processed requests. Unless orphans remain, it then ends the hold of endpoint and sends
-// the other held requests. The present and later requests of a transaction that has expired by sourceStopTime are held.
+// Release books the replies of the processed requests. Once it has found no orphan for any held endpoint, it ends their holds
+// and sends the other held requests. The present and later requests of a transaction that has expired by sourceStopTime are held.
 // The Result is valid also after an error.
 func Release(ctx context.Context, cluster Cluster, endpoint string, processed []ProcessedRequest, sourceStopTime time.Time) (Result, error) {
 	r := &release{cluster: cluster, endpoint: endpoint, sourceStopTime: sourceStopTime}
+	err := r.runSteps(ctx, processed)
+	return r.Result, err
+}
+
+// ReleaseAlone is Release, except that it ends the hold of endpoint whatever the other endpoints have processed.
+func ReleaseAlone(ctx context.Context, cluster Cluster, endpoint string, processed []ProcessedRequest, sourceStopTime time.Time) (Result, error) {
+	r := &release{cluster: cluster, endpoint: endpoint, sourceStopTime: sourceStopTime, ignoresOtherEndpoints: true}
 	err := r.runSteps(ctx, processed)
 	return r.Result, err
 }
@@ -70,6 +82,12 @@ func (r *release) runSteps(ctx context.Context, processed []ProcessedRequest) er
 		return reprisev1.NewError(rpc.InvalidArgument, "the endpoint %q is neither held nor among %q", r.endpoint, configured)
 	}
 	r.WasReleased = !isHeld
+	// This list replaces an earlier one, and may have orphans.
+	if isHeld {
+		if err := r.cluster.UpdateGroups(ctx, &reprisev1.UpdateRestoreRequest{ComparedEndpoint: r.endpoint}); err != nil {
+			return err
+		}
+	}
 	final, err := r.bookReplies(ctx, list, isHeld)
 	if err != nil {
 		return err
@@ -87,21 +105,48 @@ func (r *release) runSteps(ctx context.Context, processed []ProcessedRequest) er
 	if err := r.recordOrphans(ctx, final.dismissed); err != nil || r.keepsHold {
 		return err
 	}
-	if isHeld {
-		update := &reprisev1.UpdateRestoreRequest{ReleasedEndpoint: r.endpoint, SourceStopTimeMicros: r.sourceStopTime.UnixMicro()}
+	return r.endHolds(ctx, heldEndpoints)
+}
+
+// endHolds releases r.endpoint together with the other reconciled ones. Until every endpoint is reconciled, any held request
+// may belong to a transaction that has taken another path in the source, and has paid through another endpoint.
+func (r *release) endHolds(ctx context.Context, heldEndpoints []*reprisev1.HeldEndpoint) error {
+	var released, remaining []string
+	for _, held := range heldEndpoints {
+		if held.Name == r.endpoint || held.IsReconciled && !r.ignoresOtherEndpoints {
+			released = append(released, held.Name)
+		} else {
+			remaining = append(remaining, held.Name)
+		}
+	}
+	update := &reprisev1.UpdateRestoreRequest{ComparedEndpoint: r.endpoint, IsReconciled: true, SourceStopTimeMicros: r.sourceStopTime.UnixMicro()}
+	if !r.WasReleased {
 		if err := r.cluster.UpdateGroups(ctx, update); err != nil {
 			return err
 		}
 	}
-	if len(heldEndpoints) == 0 || isHeld && len(heldEndpoints) == 1 {
+	if len(remaining) > 0 && !r.ignoresOtherEndpoints {
+		if r.WasReleased {
+			return r.sendRequests(ctx, slices.Concat(released, remaining))
+		}
+		r.AwaitedEndpoints = remaining
+		return nil
+	}
+	for _, name := range released {
+		if err := r.cluster.UpdateGroups(ctx, &reprisev1.UpdateRestoreRequest{ReleasedEndpoint: name}); err != nil {
+			return err
+		}
+	}
+	if len(remaining) == 0 {
 		if err := r.cluster.UpdateGroups(ctx, &reprisev1.UpdateRestoreRequest{EndsReconciliation: true}); err != nil {
 			return err
 		}
 	}
-	return r.sendRequests(ctx)
+	return r.sendRequests(ctx, remaining)
 }
 
-// ListHeldEndpoints returns the endpoints that any group holds, each with its earliest time.
+// ListHeldEndpoints returns the endpoints that any group holds, each with its earliest time. One is reconciled only if it is
+// in all of those groups.
 func ListHeldEndpoints(statuses []*reprisev1.RestoreStatus) (endpoints []*reprisev1.HeldEndpoint) {
 	for _, status := range statuses {
 		endpoints = append(endpoints, status.HeldEndpoints...)
@@ -109,7 +154,15 @@ func ListHeldEndpoints(statuses []*reprisev1.RestoreStatus) (endpoints []*repris
 	slices.SortFunc(endpoints, func(a, b *reprisev1.HeldEndpoint) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.BackupTimeMicros, b.BackupTimeMicros))
 	})
-	return slices.CompactFunc(endpoints, func(a, b *reprisev1.HeldEndpoint) bool { return a.Name == b.Name })
+	var merged []*reprisev1.HeldEndpoint
+	for _, endpoint := range endpoints {
+		if len(merged) == 0 || merged[len(merged)-1].Name != endpoint.Name {
+			merged = append(merged, proto.CloneOf(endpoint))
+		} else if !endpoint.IsReconciled {
+			merged[len(merged)-1].IsReconciled = false
+		}
+	}
+	return merged
 }
 
 func (r *release) loadHeldRequests(ctx context.Context) error {
@@ -203,10 +256,14 @@ func (r *release) recordOrphans(ctx context.Context, orphans []*listedRequest) e
 
 // sendRequests omits a request that is in doubt, because the service may have processed it before its list begins. It
 // also omits one whose deadline the source has reached without it, because a client may have replaced the aborted transaction.
-func (r *release) sendRequests(ctx context.Context) error {
-	if err := r.loadHeldRequests(ctx); err != nil {
+func (r *release) sendRequests(ctx context.Context, heldEndpoints []string) error {
+	held, err := r.cluster.ListHeldRequests(ctx)
+	if err != nil {
 		return err
 	}
+	r.Held = slices.DeleteFunc(held, func(request *reprisev1.UnresolvedRequest) bool {
+		return slices.Contains(heldEndpoints, request.Endpoint)
+	})
 	var resolutions []*reprisev1.Resolution
 	r.Held = slices.DeleteFunc(r.Held, func(request *reprisev1.UnresolvedRequest) bool {
 		hasExpired := request.ExpiryTimeMicros != 0 && request.ExpiryTimeMicros <= r.sourceStopTime.UnixMicro()

@@ -55,6 +55,7 @@ func (s *ArchiveSource) writeReplica(ctx context.Context, target *topology.Topol
 	options := &engine.RestoreOptions{
 		BackupID: s.plan.ID, OriginClusterID: clusterid.GetOrigin(target.ClusterID),
 		HistorySequence: selection.Point.HistorySequence, IsExact: s.plan.Cut.LossCause == "" && !s.plan.IsRehearsal,
+		SourceAborts: s.plan.Aborts,
 	}
 	options.EarliestTime, options.BackupTime = s.plan.Cut.GetTimes()
 	options.WasRestored = s.plan.Cut.SourceID != options.OriginClusterID

@@ -18,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/objectstore"
 	"github.com/gendry-freight/reprise/internal/platform/textfile"
 	"github.com/gendry-freight/reprise/internal/replica/archive"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -46,6 +47,8 @@ type archivePlan struct {
 	Endpoints              []string      `json:"endpoints"`
 	AreEndpointsIdempotent bool          `json:"are_endpoints_idempotent"`
 	MaxTimeout             time.Duration `json:"max_timeout_nanos"`
+	// Aborts is set by Seal.
+	Aborts []engine.SourceAbort `json:"aborts,omitempty"`
 	// RevocationDigest is empty unless the new credentials have the archive's revocations.
 	RevocationDigest string `json:"revocation_digest,omitempty"`
 }
@@ -169,8 +172,8 @@ func (s *ArchiveSource) LoadSeal() error {
 }
 
 // Seal stops the source for good, and fixes the cut. Unless stopsSource is set, it refuses a source that may be running.
-// It can be interrupted and repeated.
-func (s *ArchiveSource) Seal(stopsSource bool) error {
+// It can be interrupted and repeated. temporaryDirectory is as for ListOrphans.
+func (s *ArchiveSource) Seal(ctx context.Context, stopsSource bool, temporaryDirectory string) error {
 	if s.plan.IsRehearsal {
 		return errors.New("the plan is a rehearsal, which needs no seal and leaves its source running")
 	}
@@ -199,6 +202,9 @@ func (s *ArchiveSource) Seal(stopsSource bool) error {
 	if err := s.checkRevocations(); err != nil {
 		return err
 	}
+	if err := s.findAborts(ctx, temporaryDirectory); err != nil {
+		return err
+	}
 	encoded, err := json.Marshal(s.plan)
 	if err == nil {
 		encoded, err = s.getNewTimeline().StorePlan(encoded)
@@ -222,7 +228,7 @@ func (s *ArchiveSource) GetQuietTime() time.Time {
 func (s *ArchiveSource) GetSummary() Summary {
 	cut := s.plan.Cut
 	earliestTime, _ := cut.GetTimes()
-	summary := Summary{CutTime: time.UnixMicro(earliestTime), LossCause: cut.LossCause, HasOrphanList: cut.HasAllRequests}
+	summary := Summary{CutTime: time.UnixMicro(earliestTime), LossCause: cut.LossCause, HasOrphanList: cut.HasAllRequests, AbortCount: len(s.plan.Aborts)}
 	if sourceID := s.plan.Target.SourceID; sourceID != "" && sourceID != cut.SourceID {
 		summary.PredecessorID = cut.SourceID
 	}

@@ -31,18 +31,28 @@ func (s *ArchiveSource) ListOrphans(ctx context.Context, endpoint, temporaryDire
 	}
 	list := NewOrphanList(endpoint)
 	for _, group := range s.GetLayout().ListGroups() {
-		directory, err := os.MkdirTemp(temporaryDirectory, "reprise-orphans-")
-		if err != nil {
-			return nil, err
+		beginGroup := func(state *engine.State) error {
+			if state.IsEndpointHeld(endpoint) {
+				return fmt.Errorf("an earlier restore still holds endpoint %q", endpoint)
+			}
+			list.BeginGroup(state)
+			return nil
 		}
-		if err := errors.Join(s.addOrphans(ctx, group, directory, list), os.RemoveAll(directory)); err != nil {
+		err := s.replayAfterCut(ctx, group, temporaryDirectory, beginGroup, func(index uint64, entry *enginepb.Entry, result *engine.Result) {
+			list.AddEntry(entry, result, index <= s.plan.Cut.Groups[group].LastClaimIndex)
+		})
+		if err != nil {
 			return nil, fmt.Errorf("%w; get the list from the service", err)
 		}
 	}
 	return append(list.Requests, list.Aborts...), nil
 }
 
-func (s *ArchiveSource) addOrphans(ctx context.Context, group int, workingDirectory string, list *OrphanList) error {
+// replayAfterCut passes the state of group at the cut to begin, and each later entry of the archive to visit.
+func (s *ArchiveSource) replayAfterCut(
+	ctx context.Context, group int, temporaryDirectory string,
+	begin func(*engine.State) error, visit func(uint64, *enginepb.Entry, *engine.Result),
+) error {
 	source, selection := s.getSourceGroup(group), s.plan.Cut.Groups[group]
 	snapshot, err := source.ReadSnapshot(selection.SnapshotNumber)
 	if err != nil {
@@ -52,16 +62,18 @@ func (s *ArchiveSource) addOrphans(ctx context.Context, group int, workingDirect
 	if err != nil {
 		return err
 	}
-	return s.replayToCut(ctx, source, snapshot, workingDirectory, func([]byte) {}, func(replay *replica.LogReplay) error {
-		if replay.GetState().IsEndpointHeld(list.endpoint) {
-			return fmt.Errorf("an earlier restore still holds endpoint %q", list.endpoint)
+	workingDirectory, err := os.MkdirTemp(temporaryDirectory, "reprise-replay-")
+	if err != nil {
+		return err
+	}
+	err = s.replayToCut(ctx, source, snapshot, workingDirectory, func([]byte) {}, func(replay *replica.LogReplay) error {
+		if err := begin(replay.GetState()); err != nil {
+			return err
 		}
-		list.BeginGroup(replay.GetState())
 		entries := entryRange{selection.LastSequence, tail.GetSequence(), selection.Point.Index + 1, tail.GetLastIndex()}
-		return entries.replayEntries(ctx, source, replay, func(index uint64, entry *enginepb.Entry, result *engine.Result) {
-			list.AddEntry(entry, result, index <= selection.LastClaimIndex)
-		})
+		return entries.replayEntries(ctx, source, replay, visit)
 	})
+	return errors.Join(err, os.RemoveAll(workingDirectory))
 }
 
 // OrphanList collects the requests to one endpoint from the logs after a cut.

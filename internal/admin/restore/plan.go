@@ -46,6 +46,8 @@ type Summary struct {
 	ListStartTime, ListEndTime time.Time
 	// HasOrphanList is set if ArchiveSource.ListOrphans can replace those lists.
 	HasOrphanList bool
+	// AbortCount counts the aborts after the cut that ArchiveSource.Seal has found.
+	AbortCount int
 }
 
 // NewPlan returns the plan for a backup of the cluster with the topology source, whose last node stopped at stopTime.

@@ -24,7 +24,8 @@ func ConvertRestoreStatus(status engine.RestoreStatus) *reprisev1.RestoreStatus 
 		HasConfiguration: status.Configuration != nil,
 	}
 	for _, endpoint := range restoration.GetHeldEndpoints() {
-		converted.HeldEndpoints = append(converted.HeldEndpoints, &reprisev1.HeldEndpoint{Name: endpoint.Name, BackupTimeMicros: endpoint.BackupTime})
+		converted.HeldEndpoints = append(converted.HeldEndpoints,
+			&reprisev1.HeldEndpoint{Name: endpoint.Name, BackupTimeMicros: endpoint.BackupTime, IsReconciled: endpoint.IsReconciled})
 	}
 	for _, endpoint := range status.Configuration.GetEndpoints() {
 		converted.ConfiguredEndpoints = append(converted.ConfiguredEndpoints, endpoint.Name)
@@ -58,6 +59,7 @@ func ConvertRestoreUpdate(update *reprisev1.UpdateRestoreRequest) *enginepb.Rest
 	command := &enginepb.RestoreUpdate{
 		HeldIds: update.HeldIds, ReleasedEndpoint: update.ReleasedEndpoint, SourceStopTime: update.SourceStopTimeMicros,
 		EndsReconciliation: update.EndsReconciliation, ResumesTimers: update.ResumesTimers,
+		ComparedEndpoint: update.ComparedEndpoint, IsReconciled: update.IsReconciled,
 	}
 	for _, orphan := range update.Orphans {
 		command.Orphans = append(command.Orphans, &enginepb.SourceRequest{IdempotencyKey: orphan.IdempotencyKey, BodyHash: orphan.BodyHash})

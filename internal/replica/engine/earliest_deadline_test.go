@@ -16,7 +16,14 @@ func TestMovedTransactionKeepsItsEarliestDeadline(t *testing.T) {
 	c.startContract(id, "shipper", "", 100*second)
 	c.runUntilIdle()
 	expected := c.time + 100*second
+	for _, state := range c.states {
+		state.MarkRestored(RestoreOptions{BackupID: "backup"})
+	}
+	c.time += 200 * second
 	c.next[0].DeadlineChanges = []*enginepb.DeadlineChange{{TransactionId: id, Deadline: c.time + 1000*second}}
+	c.next[0].RestoreUpdates = []*enginepb.RestoreUpdate{{ResumesTimers: true}}
+	c.runUntilIdle()
+	c.time += 300 * second // No shard moves until the timers have caught up.
 	c.requestMoves(map[int]int{keyspace.GetTransactionShard(id): 1})
 	for roundCount := 0; c.getShardMap().GetHome(id) == 0 && roundCount < 1000; roundCount++ {
 		c.runRound()

@@ -120,7 +120,7 @@ func describeDurableState(s *State) (lines []string) {
 	})
 	for _, name := range []string{
 		"channel.subscriptions", "channel.idleSubscriptions", "children.scheduledStarts", "children.parents", "children.preparedStarts",
-		"children.reservedIDs", "lock.waiters", "lock.holders", "restoration.sourceRequests", "restoration.orphans", "restoration.heldIDs",
+		"children.reservedIDs", "lock.waiters", "lock.holders", "restoration.sourceRequests", "restoration.orphans", "restoration.heldIDs", "restoration.sourceAborts",
 	} {
 		addLine(name, s.registry.Find(name).GetHash())
 	}
@@ -164,9 +164,9 @@ func TestRestoreInProgressSurvivesExportAndImport(t *testing.T) {
 	c.next[0].Reset() // The request stays unsent.
 	state, random := c.states[0], rand.New(rand.NewPCG(1, 1))
 	state.MarkRestored(RestoreOptions{BackupID: "backup", BackupTime: c.time, OriginClusterID: "origin"})
-	state.shared.Root.Restoration.HeldEndpoints = []*enginepb.HeldEndpoint{{Name: "bank", BackupTime: 1}}
+	state.shared.Root.Restoration.HeldEndpoints = []*enginepb.HeldEndpoint{{Name: "bank", BackupTime: 1, IsReconciled: true}}
 	state.shared.Root.Restoration.SourceStopTime = 2
-	for kind := range uint32(3) {
+	for kind := range uint32(4) {
 		state.restoration.ImportRestoreItem(&exportpb.RestoreItem{Kind: kind, HighHash: random.Uint64(), LowHash: random.Uint64(), BodyHash: random.Uint64()})
 	}
 	for range 50 {

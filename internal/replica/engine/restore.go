@@ -49,6 +49,8 @@ type RestoreOptions struct {
 	HistorySequence uint64
 	// WasRestored means that the source began with a restore itself.
 	WasRestored bool
+	// SourceAborts covers all groups.
+	SourceAborts []SourceAbort
 
 	// AnsweredKeys and ambiguousKeys are the results of AddAnsweredKeys.
 	AnsweredKeys  []string
@@ -60,6 +62,9 @@ func (o *RestoreOptions) AddAnsweredKeys(transactionID string, record []byte) {
 	keys, ambiguous := home.ListAnsweredKeys(o.OriginClusterID, transactionID, record, o.WasRestored)
 	o.AnsweredKeys, o.ambiguousKeys = append(o.AnsweredKeys, keys...), append(o.ambiguousKeys, ambiguous...)
 }
+
+// SourceAbort is a transaction whose abort the source has reported after the cut.
+type SourceAbort = restoration.SourceAbort
 
 // MarkRestored turns a state that was loaded from a backup into the initial state of a new cluster's group.
 // Every replica of that group calls it once, before its first entry.
@@ -75,6 +80,10 @@ func (s *State) MarkRestored(options RestoreOptions) {
 		HeldEndpoints: s.shared.Root.Restoration.GetHeldEndpoints(), IsExact: options.IsExact,
 		SourceStopTime: s.shared.Root.Restoration.GetSourceStopTime(),
 	}
+	for _, endpoint := range s.shared.Root.Restoration.HeldEndpoints {
+		endpoint.IsReconciled = false // The source may have sent further requests.
+	}
+	s.restoration.AddSourceAborts(options.SourceAborts)
 	s.restoration.HoldNewEndpoints(nil, s.shared.Root.Configuration)
 	if s.IsSealed() {
 		s.shared.Root.Upgrade = nil // No upgrade is in progress that would end the seal.
@@ -125,6 +134,7 @@ func (s *State) applyRestoreUpdate(update *enginepb.RestoreUpdate) {
 		return
 	}
 	s.restoration.UpdateSourceRequests(update)
+	s.restoration.SetReconciled(update.ComparedEndpoint, update.IsReconciled)
 	s.restoration.ReleaseEndpoint(update.ReleasedEndpoint)
 	if update.ResumesTimers {
 		s.resumeAllGroups()

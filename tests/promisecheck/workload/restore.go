@@ -187,11 +187,12 @@ func (w *Workload) recordRestoredState() error {
 	return nil
 }
 
-// releaseIdempotentEndpoints passes empty lists, because the restored cluster has a feed of its own.
+// releaseIdempotentEndpoints passes empty lists, because the restored cluster has a feed of its own. The other
+// endpoint stays held.
 func (w *Workload) releaseIdempotentEndpoints(sourceStopTime string) (err error) {
 	for _, endpoint := range []string{schema.IdempotentFeed, schema.ConfirmFeed} {
 		err = errors.Join(err, w.writer.RecordCommand(record.ReleaseEndpoint, endpoint, record.Success, func() error {
-			return w.operator.RunCommand("restore", "release", endpoint, "--processed", os.DevNull, "--source-stopped-at", sourceStopTime)
+			return w.operator.RunCommand("restore", "release", endpoint, "--alone", "--processed", os.DevNull, "--source-stopped-at", sourceStopTime)
 		}))
 	}
 	return err

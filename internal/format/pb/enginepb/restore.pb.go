@@ -162,7 +162,9 @@ type HeldEndpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The Restoration.cut_time of the restore that began the hold.
-	BackupTime    int64 `protobuf:"varint,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
+	BackupTime int64 `protobuf:"varint,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
+	// Described at reprise.v1.HeldEndpoint.
+	IsReconciled  bool `protobuf:"varint,3,opt,name=is_reconciled,json=isReconciled,proto3" json:"is_reconciled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *HeldEndpoint) GetBackupTime() int64 {
 	return 0
 }
 
+func (x *HeldEndpoint) GetIsReconciled() bool {
+	if x != nil {
+		return x.IsReconciled
+	}
+	return false
+}
+
 // RestoreUpdate is described at reprise.v1.UpdateRestoreRequest.
 type RestoreUpdate struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -220,6 +229,8 @@ type RestoreUpdate struct {
 	EndsReconciliation bool                   `protobuf:"varint,4,opt,name=ends_reconciliation,json=endsReconciliation,proto3" json:"ends_reconciliation,omitempty"`
 	ResumesTimers      bool                   `protobuf:"varint,5,opt,name=resumes_timers,json=resumesTimers,proto3" json:"resumes_timers,omitempty"`
 	SourceStopTime     int64                  `protobuf:"varint,6,opt,name=source_stop_time,json=sourceStopTime,proto3" json:"source_stop_time,omitempty"`
+	ComparedEndpoint   string                 `protobuf:"bytes,7,opt,name=compared_endpoint,json=comparedEndpoint,proto3" json:"compared_endpoint,omitempty"`
+	IsReconciled       bool                   `protobuf:"varint,8,opt,name=is_reconciled,json=isReconciled,proto3" json:"is_reconciled,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -296,6 +307,20 @@ func (x *RestoreUpdate) GetSourceStopTime() int64 {
 	return 0
 }
 
+func (x *RestoreUpdate) GetComparedEndpoint() string {
+	if x != nil {
+		return x.ComparedEndpoint
+	}
+	return ""
+}
+
+func (x *RestoreUpdate) GetIsReconciled() bool {
+	if x != nil {
+		return x.IsReconciled
+	}
+	return false
+}
+
 // SourceRequest is described at reprise.v1.SourceRequest.
 type SourceRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -368,18 +393,21 @@ const file_reprise_engine_v1_restore_proto_rawDesc = "" +
 	"\x0eheld_endpoints\x18\x15 \x03(\v2\x1f.reprise.engine.v1.HeldEndpointR\rheldEndpoints\x12*\n" +
 	"\x11origin_cluster_id\x18\x16 \x01(\tR\x0foriginClusterId\x12\x19\n" +
 	"\bis_exact\x18\x17 \x01(\bR\aisExact\x12(\n" +
-	"\x10source_stop_time\x18\x18 \x01(\x03R\x0esourceStopTime\"C\n" +
+	"\x10source_stop_time\x18\x18 \x01(\x03R\x0esourceStopTime\"h\n" +
 	"\fHeldEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
-	"backupTime\"\x95\x02\n" +
+	"backupTime\x12#\n" +
+	"\ris_reconciled\x18\x03 \x01(\bR\fisReconciled\"\xe7\x02\n" +
 	"\rRestoreUpdate\x12:\n" +
 	"\aorphans\x18\x01 \x03(\v2 .reprise.engine.v1.SourceRequestR\aorphans\x12\x19\n" +
 	"\bheld_ids\x18\x02 \x03(\tR\aheldIds\x12+\n" +
 	"\x11released_endpoint\x18\x03 \x01(\tR\x10releasedEndpoint\x12/\n" +
 	"\x13ends_reconciliation\x18\x04 \x01(\bR\x12endsReconciliation\x12%\n" +
 	"\x0eresumes_timers\x18\x05 \x01(\bR\rresumesTimers\x12(\n" +
-	"\x10source_stop_time\x18\x06 \x01(\x03R\x0esourceStopTime\"U\n" +
+	"\x10source_stop_time\x18\x06 \x01(\x03R\x0esourceStopTime\x12+\n" +
+	"\x11compared_endpoint\x18\a \x01(\tR\x10comparedEndpoint\x12#\n" +
+	"\ris_reconciled\x18\b \x01(\bR\fisReconciled\"U\n" +
 	"\rSourceRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
 	"\tbody_hash\x18\x02 \x01(\x06R\bbodyHashB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"

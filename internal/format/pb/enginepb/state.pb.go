@@ -1207,8 +1207,10 @@ type DeadlineExtension struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Sequence         uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PreviousDeadline int64                  `protobuf:"varint,2,opt,name=previous_deadline,json=previousDeadline,proto3" json:"previous_deadline,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A restored group has replaced previous_deadline only after that time, so its source may have reached it.
+	WasOverdueAfterRestore bool `protobuf:"varint,3,opt,name=was_overdue_after_restore,json=wasOverdueAfterRestore,proto3" json:"was_overdue_after_restore,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *DeadlineExtension) Reset() {
@@ -1253,6 +1255,13 @@ func (x *DeadlineExtension) GetPreviousDeadline() int64 {
 		return x.PreviousDeadline
 	}
 	return 0
+}
+
+func (x *DeadlineExtension) GetWasOverdueAfterRestore() bool {
+	if x != nil {
+		return x.WasOverdueAfterRestore
+	}
+	return false
 }
 
 type StoppedTimer struct {
@@ -2460,10 +2469,11 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14quarantined_requests\x18\xc8\x01 \x03(\v2%.reprise.engine.v1.QuarantinedRequestR\x13quarantinedRequests\"H\n" +
 	"\x12UnconfirmedReceipt\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\rR\x05owner\"\\\n" +
+	"\x05owner\x18\x02 \x01(\rR\x05owner\"\x97\x01\n" +
 	"\x11DeadlineExtension\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
-	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"v\n" +
+	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\x129\n" +
+	"\x19was_overdue_after_restore\x18\x03 \x01(\bR\x16wasOverdueAfterRestore\"v\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +

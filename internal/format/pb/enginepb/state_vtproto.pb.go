@@ -1169,6 +1169,16 @@ func (m *DeadlineExtension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasOverdueAfterRestore {
+		i--
+		if m.WasOverdueAfterRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.PreviousDeadline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousDeadline))
 		i--
@@ -2776,6 +2786,9 @@ func (m *DeadlineExtension) SizeVT() (n int) {
 	}
 	if m.PreviousDeadline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousDeadline))
+	}
+	if m.WasOverdueAfterRestore {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6242,6 +6255,26 @@ func (m *DeadlineExtension) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasOverdueAfterRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasOverdueAfterRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11919,6 +11952,26 @@ func (m *DeadlineExtension) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasOverdueAfterRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasOverdueAfterRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1519,7 +1519,7 @@ type Transaction struct {
 	RetentionStartTime   int64    `protobuf:"varint,122,opt,name=retention_start_time,json=retentionStartTime,proto3" json:"retention_start_time,omitempty"`
 	RetentionEndTime     int64    `protobuf:"varint,123,opt,name=retention_end_time,json=retentionEndTime,proto3" json:"retention_end_time,omitempty"`
 	AncestorStartTime    int64    `protobuf:"varint,124,opt,name=ancestor_start_time,json=ancestorStartTime,proto3" json:"ancestor_start_time,omitempty"`
-	// The earliest deadline that it has had, or zero if that is the present one. A restore compares it with the source's time.
+	// The earliest of its replaced deadlines that the source of a restore may have reached, or zero.
 	EarliestDeadline      int64                   `protobuf:"varint,125,opt,name=earliest_deadline,json=earliestDeadline,proto3" json:"earliest_deadline,omitempty"`
 	UnconsumedAnswerCount uint32                  `protobuf:"varint,126,opt,name=unconsumed_answer_count,json=unconsumedAnswerCount,proto3" json:"unconsumed_answer_count,omitempty"`
 	TopicCursors          []*programpb.SelectCase `protobuf:"bytes,105,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
@@ -3225,7 +3225,8 @@ func (x *TopicWait) GetTimeoutMonotonicTime() int64 {
 }
 
 // RestoreItem has the XXH3-128 hash of the idempotency key of a request that the source of a restore has sent (kind 0) or of
-// an orphan (kind 1), or that of a held transaction ID (kind 2).
+// an orphan (kind 1), that of a held transaction ID (kind 2), or that of a transaction that the source has aborted (kind 3),
+// whose body_hash counts its committed stages.
 type RestoreItem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -3366,6 +3367,7 @@ type HeldEndpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	BackupTime    int64                  `protobuf:"varint,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
+	IsReconciled  bool                   `protobuf:"varint,3,opt,name=is_reconciled,json=isReconciled,proto3" json:"is_reconciled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3412,6 +3414,13 @@ func (x *HeldEndpoint) GetBackupTime() int64 {
 		return x.BackupTime
 	}
 	return 0
+}
+
+func (x *HeldEndpoint) GetIsReconciled() bool {
+	if x != nil {
+		return x.IsReconciled
+	}
+	return false
 }
 
 type RequestHold struct {
@@ -3917,11 +3926,12 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1a\n" +
-	"\bprograms\x18\x04 \x03(\tR\bprograms\"C\n" +
+	"\bprograms\x18\x04 \x03(\tR\bprograms\"h\n" +
 	"\fHeldEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
-	"backupTime\"\x95\x01\n" +
+	"backupTime\x12#\n" +
+	"\ris_reconciled\x18\x03 \x01(\bR\fisReconciled\"\x95\x01\n" +
 	"\vRequestHold\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x16\n" +

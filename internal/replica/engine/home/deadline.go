@@ -17,10 +17,13 @@ import (
 // HasDeadline reports whether t has a deadline. Otherwise GetDeadline only orders it in scans.
 func (t *Transaction) HasDeadline() bool { return catalog.HasDeadline(&t.Transaction) }
 
+// getEarliestDeadline omits the deadlines that were replaced in time, or before any restore.
 func (t *Transaction) getEarliestDeadline() int64 {
 	deadline := t.GetDeadline()
 	for _, extension := range t.DeadlineExtensions {
-		deadline = min(deadline, extension.PreviousDeadline)
+		if extension.WasOverdueAfterRestore {
+			deadline = min(deadline, extension.PreviousDeadline)
+		}
 	}
 	return deadline
 }
@@ -114,6 +117,7 @@ func (s *State) moveDeadline(t *Transaction, deadline int64) {
 		deadline++ // Scans need distinct positions.
 	}
 	extension := &enginepb.DeadlineExtension{Sequence: s.TakeSequence(), PreviousDeadline: t.GetDeadline()}
+	extension.WasOverdueAfterRestore = s.Root.Restoration != nil && t.GetDeadline() <= s.Root.Time
 	t.DeadlineExtensions = append(t.DeadlineExtensions, extension)
 	s.setDuration(t, deadline-t.StartTime)
 	s.extensions.updatePosition(tables.Insert, t, extension)

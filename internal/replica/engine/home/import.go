@@ -51,7 +51,7 @@ func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint3
 	t.MigrationSequences, t.RetentionStartTime, t.RetentionEndTime = row.MigrationSequences, row.RetentionStartTime, row.RetentionEndTime
 	t.AncestorStartTime, t.UnconsumedAnswerCount = row.AncestorStartTime, row.UnconsumedAnswerCount
 	if row.EarliestDeadline != 0 { // Without a sequence, the extension precedes every scan.
-		t.DeadlineExtensions = []*enginepb.DeadlineExtension{{PreviousDeadline: row.EarliestDeadline}}
+		t.DeadlineExtensions = []*enginepb.DeadlineExtension{{PreviousDeadline: row.EarliestDeadline, WasOverdueAfterRestore: true}}
 	}
 	s.catalog.CountTransaction(&t.Transaction, 1)
 	if row.IsHeldAfterPanic || row.MayHaveReadDamagedKey {
@@ -92,8 +92,10 @@ func (s *State) importHeldState(t *Transaction, row *exportpb.Transaction) {
 		t.Ending.HoldCause = &enginepb.Failure{Code: row.HoldCode, Message: row.HoldMessage}
 	}
 	if row.MayHaveReadDamagedKey {
-		t.Ending.IsQuarantined, t.Ending.Diagnostic = true, quarantineDiagnostic
-		s.quarantined.Insert(t.Number)
+		if t.Ending.Diagnostic != sourceAbortDiagnostic {
+			t.Ending.Diagnostic = quarantineDiagnostic
+		}
+		s.markQuarantined(t)
 	}
 }
 

@@ -18,10 +18,30 @@ import (
 const (
 	QuarantineRetryInterval = time.Second
 
-	quarantineDiagnostic = "a read of a value that an earlier release may have damaged; see 'reprise quarantine --help'"
+	quarantineDiagnostic  = "a read of a value that an earlier release may have damaged; see 'reprise quarantine --help'"
+	sourceAbortDiagnostic = "an abort in the source cluster of a restore, so a client may have replaced it; see 'reprise quarantine --help'"
 )
 
 func (t *Transaction) isQuarantined() bool { return t.Ending.GetIsQuarantined() }
+
+func (s *State) markQuarantined(t *Transaction) {
+	t.Ending.IsQuarantined = true
+	s.quarantined.Insert(t.Number)
+}
+
+// quarantineUndoneAbort reports whether it has quarantined t, because step would commit what the source of a restore has aborted.
+func (s *State) quarantineUndoneAbort(t *Transaction, step *progress.Step) bool {
+	if s.Root.Restoration == nil || len(step.Completion) == 0 || len(step.ErrorCode) > 0 {
+		return false
+	}
+	stageCount, isAborted := s.restoration.FindSourceAbort(t.Id)
+	if !isAborted || t.GetCommittedStageCount() < stageCount {
+		return false
+	}
+	s.holdTransaction(t, nil, sourceAbortDiagnostic)
+	s.markQuarantined(t)
+	return true
+}
 
 // HandleQuarantined stores a request that its owner has returned.
 func (s *State) HandleQuarantined(message *exchange.Message) {
@@ -80,15 +100,20 @@ func (s *State) RepeatQuarantinedRequest(number uint64, operationID uint32) {
 // GetQuarantinedTransactionCount returns the number of quarantined transactions.
 func (s *State) GetQuarantinedTransactionCount() int { return s.quarantined.GetCount() }
 
-// IsTransactionQuarantined reports whether the transaction with the given id waits for an operator's release.
+// IsTransactionQuarantined reports whether the transaction with the given id waits for an operator's release, or will
+// before it commits.
 func (s *State) IsTransactionQuarantined(id string) bool {
 	number, isOpen := s.FindTransactionNumber(id)
-	return isOpen && s.quarantined.Contains(number)
+	return isOpen && (s.quarantined.Contains(number) || s.restoration.HasSourceAborted(id))
 }
 
 // ReleaseQuarantinedTransaction lets the quarantined transaction with the given id run on.
 func (s *State) ReleaseQuarantinedTransaction(id string) {
+	s.restoration.DeleteSourceAbort(id)
 	t := s.expireOrModifyByID(id)
+	if t == nil || !t.isQuarantined() {
+		return
+	}
 	s.quarantined.Delete(t.Number)
 	s.resumeHeldTransaction(t)
 	s.scheduleReview(t)

@@ -31,13 +31,14 @@ func (t *Transaction) findRestoreHold() *enginepb.RequestHold {
 	return nil
 }
 
-// getSourceExpiryTime returns the earliest deadline that t has had, because holds move it, or zero. A stopped timer clock can
-// put a deadline before the start, but a source that had stopped by then has not run this transaction.
+// getSourceExpiryTime returns the deadline that a source may have reached, whatever holds and operators have made of it since, or
+// zero. A stopped timer clock can put a deadline before the start, but a source that had stopped by then has not run this transaction.
 func (t *Transaction) getSourceExpiryTime() int64 {
-	if !t.HasDeadline() {
+	deadline := t.getEarliestDeadline()
+	if !t.HasDeadline() && deadline == t.GetDeadline() {
 		return 0
 	}
-	return max(t.StartTime, t.getEarliestDeadline())
+	return max(t.StartTime, deadline)
 }
 
 // checkRestoredRequest is called for a new request with effects in a restored group.
@@ -111,12 +112,15 @@ func (s *State) recordAnsweredKeys(t *Transaction) {
 }
 
 // HoldUnrepeatableRequests follows an exact restore, which knows every request that the source may have sent. A leader repeats
-// a claimed one like any lost attempt, so only those to endpoints that are not idempotent need an operator.
+// a claimed one like any lost attempt, so only those to endpoints that are not idempotent need an operator, and those
+// of the transactions that the source has aborted.
 func (s *State) HoldUnrepeatableRequests() {
 	s.visitPendingFetches(func(t *Transaction, pending *enginepb.PendingOperation) {
 		if pending.Claimed && !pending.Fetch.WasIdempotent {
 			s.holdRequest(t, pending)
 			pending.Fetch.Hold.Detail = inDoubtDetail
+		} else if s.restoration.HasSourceAborted(t.Id) && !pending.Fetch.IsReadOnly {
+			s.holdRequest(t, pending)
 		}
 	})
 }

@@ -29,6 +29,13 @@ func (s *State) ReleaseEndpoint(name string) {
 	}
 }
 
+// SetReconciled does nothing unless the endpoint name is held.
+func (s *State) SetReconciled(name string, isReconciled bool) {
+	if index, exists := s.searchHeldEndpoints(name); exists {
+		s.Root.Restoration.HeldEndpoints[index].IsReconciled = isReconciled
+	}
+}
+
 // HoldNewEndpoints holds each endpoint that has effects in next and not in previous. The source may have added it after
 // the backup. An exact restore holds none.
 func (s *State) HoldNewEndpoints(previous, next *enginepb.Configuration) {

@@ -22,7 +22,7 @@ func (s *State) ExportRestorations() (rows []*exportpb.Restoration) {
 			ResumptionTime: r.ResumptionTime, OriginClusterId: new(r.OriginClusterId), IsExact: r.IsExact, SourceStopTime: r.SourceStopTime,
 		}
 		for _, held := range r.HeldEndpoints {
-			row.HeldEndpoints = append(row.HeldEndpoints, &exportpb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime})
+			row.HeldEndpoints = append(row.HeldEndpoints, &exportpb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime, IsReconciled: held.IsReconciled})
 		}
 		rows = append(rows, row)
 	}
@@ -30,11 +30,11 @@ func (s *State) ExportRestorations() (rows []*exportpb.Restoration) {
 }
 
 // listRestoreSets is indexed by exportpb.RestoreItem.Kind.
-func (s *State) listRestoreSets() [3]*tables.Set[hashedText] {
-	return [...]*tables.Set[hashedText]{&s.sourceRequests, &s.orphans, &s.heldIDs}
+func (s *State) listRestoreSets() [4]*tables.Set[hashedText] {
+	return [...]*tables.Set[hashedText]{&s.sourceRequests, &s.orphans, &s.heldIDs, &s.sourceAborts}
 }
 
-// ExportRestoreItems adds the source requests, orphans and held IDs.
+// ExportRestoreItems adds the source requests, orphans, held IDs and the source's aborts.
 func (s *State) ExportRestoreItems(e *core.Exporter) {
 	for kind, set := range s.listRestoreSets() {
 		set.Scan(func(item hashedText) bool {
@@ -55,7 +55,8 @@ func (s *State) ImportRestorations(rows []*exportpb.Restoration) {
 		if restoration := s.Root.Restoration; row.OriginClusterId != nil {
 			restoration.ResumptionTime, restoration.OriginClusterId = row.ResumptionTime, *row.OriginClusterId
 			for _, held := range row.HeldEndpoints {
-				restoration.HeldEndpoints = append(restoration.HeldEndpoints, &enginepb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime})
+				restoration.HeldEndpoints = append(restoration.HeldEndpoints,
+					&enginepb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime, IsReconciled: held.IsReconciled})
 			}
 		} else if !row.HoldsTimers {
 			s.Root.Restoration.ResumptionTime = row.BackupTime // The timers of format versions 2 to 4 never lag once they run.

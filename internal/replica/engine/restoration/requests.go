@@ -43,7 +43,9 @@ func (s *State) UpdateSourceRequests(update *enginepb.RestoreUpdate) {
 		s.orphans.Insert(newTextItem(orphan.IdempotencyKey, orphan.BodyHash))
 	}
 	for _, id := range update.HeldIds {
-		s.heldIDs.Insert(newTextItem(id, 0))
+		if !s.HasSourceAborted(id) {
+			s.heldIDs.Insert(newTextItem(id, 0))
+		}
 	}
 	// The source cannot have stopped in the future, and such a time would hold the requests of new transactions.
 	s.Root.Restoration.SourceStopTime = max(s.Root.Restoration.SourceStopTime, min(update.SourceStopTime, s.Root.Time))
@@ -69,7 +71,7 @@ func (s *State) FindSourceRequests(keys []string) (requests []*enginepb.SourceRe
 
 // IsIDHeld reports whether the requests of a transaction stay held after the release of their endpoints.
 func (s *State) IsIDHeld(id string) bool {
-	return s.heldIDs.GetCount() > 0 && len(listBodyHashes(&s.heldIDs, id)) > 0
+	return s.heldIDs.GetCount() > 0 && len(listBodyHashes(&s.heldIDs, id)) > 0 || s.HasSourceAborted(id)
 }
 
 // HasSourceReached reports whether a source cluster has run until expiryTime, which is zero for a transaction without a deadline.
@@ -91,4 +93,4 @@ func (s *State) HasOtherOrphan(key string, body []byte) bool {
 }
 
 // GetHeldIDCount counts the IDs for which IsIDHeld is true.
-func (s *State) GetHeldIDCount() int { return s.heldIDs.GetCount() }
+func (s *State) GetHeldIDCount() int { return s.heldIDs.GetCount() + s.sourceAborts.GetCount() }

@@ -7,6 +7,7 @@
 // Invariants:
 //   - Restoration.held_endpoints is sorted by name.
 //   - The orphans, held IDs and the source's stop time are in every group and for good, so a shard can move without them.
+//     So are the source's aborts, except that an operator's release deletes one in its transaction's present home.
 package restoration
 
 import (
@@ -29,6 +30,8 @@ type State struct {
 	orphans tables.Set[hashedText]
 	// heldIDs has transaction IDs, without a bodyHash.
 	heldIDs tables.Set[hashedText]
+	// sourceAborts has transaction IDs, with SourceAbort.StageCount as the bodyHash.
+	sourceAborts tables.Set[hashedText]
 }
 
 // hashedText has the 128-bit hash of an idempotency key or a transaction ID.
@@ -46,6 +49,7 @@ func NewState(config Config, registry *tables.Registry) *State {
 	registry.AddStored("restoration.sourceRequests", &s.sourceRequests)
 	registry.AddStored("restoration.orphans", &s.orphans)
 	registry.AddStored("restoration.heldIDs", &s.heldIDs)
+	registry.AddStored("restoration.sourceAborts", &s.sourceAborts)
 	return s
 }
 

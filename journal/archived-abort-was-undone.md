@@ -1,0 +1,27 @@
+# A restore undid an abort that the archive had
+
+**Found by** an independent test, by a model.
+
+**Symptoms.** A contract aborts after the cut, its client waits for the archive and replaces it, and the operator restores with `--time`. The client repeats the original's late proof.
+
+- If no payment followed the cut, the restore was exact and held nothing. Both contracts paid.
+- Otherwise `restore orphans` listed the abort, but only the original's own requests were held. It still committed a transfer in the ledger, or paid through a child.
+
+**Cause.** The list of aborts reached the cluster only with a release, after the repeated writes, and only requests consulted it.
+
+**Fix.** `restore seal` replays the log after the cut, and stores the aborted IDs in the plan, each with its number of committed stages. Every restored group starts with them.
+Their requests are held, and a step that would commit more than the source did is quarantined instead. A program that aborts by itself again needs no operator.
+
+| Rejected | Reason |
+|---|---|
+| Call such a restore lossy | It holds requests, but no commit. |
+| Abort those transactions again | `--time` is also the remedy for a mistaken termination or a faulty deployment. |
+| Quarantine them from the start | It misses those that start after the cut, and prevents the booking of their payments. |
+| Let each node replay its own group | A later move would lose the ID. |
+
+**Cost.** After `--time`, or if a group's log continues 0.4 s beyond the cut, `seal` takes as long as `restore orphans`, and needs disk for one group's state. That time is not measured at scale.
+After an ordinary disaster it replays nothing. Undoing many aborts takes one `quarantine release` for each.
+
+**Remains.** A log that does not replay makes the restore lossy, and its later aborts stay unknown. So do those in a group that was added after the cut, and those after a cut of an earlier format.
+
+**Test.** `TestExactRestoreCommitsNothingThatTheSourceHasAborted`, on real processes.

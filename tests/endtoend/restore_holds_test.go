@@ -1,0 +1,162 @@
+package endtoend
+
+import (
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// startRefundDrill deploys testdata/refunds. One bank serves both of its endpoints.
+func startRefundDrill(t *testing.T, declaration topology.Archive) *archiveDrill {
+	d := &archiveDrill{}
+	server := httptest.NewServer(&d.bank)
+	t.Cleanup(server.Close)
+	endpoint := topology.Endpoint{URL: server.URL, Idempotent: true}
+	d.config = localcluster.Config{
+		GroupCount: 1, Binary: getNodeExecutable(), Directory: t.TempDir(), Archive: declaration,
+		Endpoints: map[string]topology.Endpoint{"bank": endpoint, "wire": endpoint},
+	}
+	executable := filepath.Join(t.TempDir(), "refunds")
+	requireCommand(t, true, "", "build", "./testdata/refunds", "--output", executable)
+	d.harness, _ = startConfiguredCluster(t, d.config)
+	d.requireCommand(true, "", "deploy", executable)
+	return d
+}
+
+func (d *archiveDrill) startSettlement(id string, deadline time.Duration) {
+	d.Helper()
+	_, err := d.client.Start(d.ctx, client.StartRequest{ID: id, Program: "settle", Input: id, Deadline: deadline})
+	d.requireNoError(err)
+}
+
+func (d *archiveDrill) selectMethod(id, method string) {
+	d.Helper()
+	_, err := d.client.Send(d.ctx, client.Message{ID: method, Name: "methods", Key: []string{id}, Payload: method})
+	d.requireNoError(err)
+}
+
+func (d *archiveDrill) requirePaidJobs(expected ...string) {
+	d.Helper()
+	payments, _ := d.bank.listPayments()
+	if !slices.EqualFunc(payments, expected, func(payment client.ProcessedRequest, job string) bool { return string(payment.Body) == formatPayout(job) }) {
+		d.Fatalf("the bank has the payments %+v, expected %q", payments, expected)
+	}
+}
+
+func (d *archiveDrill) requireCredit(job string, expected int64) {
+	d.Helper()
+	snapshot, err := d.client.Read(d.ctx, client.ReadKey{Counter: "ledger", Key: job})
+	d.requireNoError(err)
+	if actual := snapshot.Values[0].Amount; actual != expected {
+		d.Errorf("the ledger has %d for %s, expected %d", actual, job, expected)
+	}
+}
+
+func TestReleaseSendsNothingWhileAnotherEndpointHasOrphans(t *testing.T) {
+	t.Parallel()
+	d, backupDirectory := startRefundDrill(t, topology.Archive{}), t.TempDir()
+	d.startSettlement("refunded", 0)
+	d.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
+	d.selectMethod("refunded", "bank")
+	d.requireOutcome("refunded", "")
+
+	d.restoreBackup(backupDirectory)
+	d.selectMethod("refunded", "wire")
+	d.startSettlement("new", 0)
+	d.selectMethod("new", "wire")
+	d.waitForHeldRequests(2)
+	d.requireCommand(true, "wire stays held until the release of bank", "restore", "release", "wire", "--processed", os.DevNull)
+	d.requireCommand(true, "wire, until the other endpoints are released", "restore", "status")
+	processed, _ := d.bank.listPayments()
+	d.requireCommand(false, "1 processed requests are orphans", "restore", "release", "bank", "--processed", writeJSONLines(d.harness, processed...))
+	d.waitForHeldRequests(2)
+
+	// A corrected list with an orphan withdraws the earlier release.
+	d.requireCommand(false, "1 processed requests are orphans", "restore", "release", "wire", "--processed", writeJSONLines(d.harness, processed...))
+	processed[0].Dismiss, processed[0].Transaction = true, "refunded"
+	d.requireCommand(true, "bank stays held until the release of wire", "restore", "release", "bank", "--processed", writeJSONLines(d.harness, processed...))
+	d.requireCommand(true, "sent 1 requests", "restore", "release", "wire", "--processed", os.DevNull)
+	d.startSettlement("later", 0)
+	d.requireOutcome("new", "")
+	d.selectMethod("later", "bank")
+	d.requireOutcome("later", "")
+	d.waitForHeldRequests(1)
+	d.requirePaidJobs("refunded", "new", "later")
+}
+
+func TestRestoreHoldsByTheDeadlineThatTheSourceHasHad(t *testing.T) {
+	t.Parallel()
+	const firstDeadline = 8 * time.Second
+	d, backupDirectory := startRefundDrill(t, topology.Archive{}), t.TempDir()
+	d.startSettlement("extended", firstDeadline)
+	firstDeadlineTime := time.Now().Add(firstDeadline)
+	d.requireCommand(true, "", "tx", "extend", "--all", "--by", "30d")
+	d.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
+
+	// The stopped timers keep a repeated start open beyond the deadline at which the source has aborted it.
+	d.restoreBackup(backupDirectory)
+	d.startSettlement("expired", time.Millisecond)
+	d.requireCommand(true, "", "tx", "extend", "--all", "--remove")
+	time.Sleep(time.Until(firstDeadlineTime))
+	d.selectMethod("expired", "bank")
+	d.selectMethod("extended", "bank")
+	d.waitForHeldRequests(2)
+	d.requireCommand(true, "sent 1 requests", "restore", "release", "bank", "--alone", "--processed", os.DevNull)
+	d.requireOutcome("extended", "")
+	d.requirePaidJobs("extended")
+}
+
+func TestExactRestoreCommitsNothingThatTheSourceHasAborted(t *testing.T) {
+	t.Parallel()
+	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	ids := []string{"request", "ledger", "child", "staged", "mistake"}
+	for _, id := range ids[1:] {
+		d.startSettlement(id, 0)
+	}
+	d.waitForArchive()
+	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
+	d.startSettlement("request", 0)
+	d.selectMethod("staged", "stage")
+	for _, id := range ids {
+		d.requireCommand(true, "", "tx", "cancel", id)
+		d.requireOutcome(id, "cancelled")
+	}
+	d.requireCredit("staged", 1)
+	d.waitForArchive()
+	d.planRestore("The restore is exact", "--time", cutTime)
+	requireCommand(t, true, "has aborted 5 transactions", "restore", "seal", d.getPlanPath(), "--stop-source")
+
+	// No client repeats a cancellation, and messages arrive that were too late in the source.
+	d.startRestoredCluster()
+	d.requireCommand(true, "", "restore", "resume")
+	d.requireCommand(true, "", "quarantine", "release", "mistake")
+	d.startSettlement("request", 0)
+	d.selectMethod("staged", "stage")
+	for index, method := range []string{"bank", "ledger", "child", "ledger", "wire"} {
+		d.selectMethod(ids[index], method)
+	}
+	d.requireOutcome("mistake", "")
+	d.waitForHeldRequests(1)
+	d.waitUntil("three transactions are quarantined", func() bool {
+		items, err := d.client.ListQuarantine(d.ctx)
+		return err == nil && len(items) == 3
+	})
+	d.requireCommand(true, "an abort in the source cluster", "tx", "describe", "ledger")
+	for job, expected := range map[string]int64{"request": 0, "ledger": 0, "child": 0, "staged": 1} {
+		d.requireCredit(job, expected)
+	}
+	d.requirePaidJobs("mistake")
+
+	d.requireCommand(true, "", "tx", "terminate", "ledger")
+	d.requireOutcome("ledger", "terminated")
+	d.requireCommand(true, "", "quarantine", "release", "child")
+	d.requireOutcome("child", "")
+	d.requireCredit("child", 1)
+}
