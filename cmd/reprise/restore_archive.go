@@ -56,7 +56,7 @@ func newRestoreOrphansCommand() *cobra.Command {
 		Long: `List the requests that the source may have sent to an endpoint, and whose replies the cut of a sealed plan lacks.
 
 The output is a file for 'reprise restore release --processed'. A line has no "reply" if the source has recorded none.
-Ask the service about each such key: add its reply, or delete the line if it has not processed the request.
+Ask the service about each such key and body: add its reply, or delete the line if it has not processed the request.
 Each line with "dismiss" names a transaction that the source has aborted, and whose requests stay held.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -1,8 +1,13 @@
 package endtoend
 
 import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,10 +18,18 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// startRefundDrill deploys testdata/refunds. One bank serves both of its endpoints.
+// startRefundDrill deploys testdata/refunds. One bank serves both of its endpoints, and throttles the job "throttled".
 func startRefundDrill(t *testing.T, declaration topology.Archive) *archiveDrill {
 	d := &archiveDrill{}
-	server := httptest.NewServer(&d.bank)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		if err != nil || string(body) == formatPayout("throttled") {
+			response.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		d.bank.ServeHTTP(response, request)
+	}))
 	t.Cleanup(server.Close)
 	endpoint := topology.Endpoint{URL: server.URL, Idempotent: true}
 	d.config = localcluster.Config{
@@ -159,4 +172,24 @@ func TestExactRestoreCommitsNothingThatTheSourceHasAborted(t *testing.T) {
 	d.requireCommand(true, "", "quarantine", "release", "child")
 	d.requireOutcome("child", "")
 	d.requireCredit("child", 1)
+}
+
+func TestOrphansGiveTheReplyToTheRetryThatWasProcessed(t *testing.T) {
+	t.Parallel()
+	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d.startSettlement("job", 0)
+	d.waitForArchive()
+	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
+	d.selectMethod("job", "retry")
+	d.requireOutcome("job", "")
+	d.requirePaidJobs("job")
+	d.waitForArchive()
+	d.planRestore("The restore is lossy", "--time", cutTime)
+	requireCommand(t, true, "reprise restore orphans", "restore", "seal", d.getPlanPath(), "--stop-source")
+	output, err := exec.Command(getNodeExecutable(), "restore", "orphans", d.getPlanPath(), "bank").Output()
+	var orphan client.ProcessedRequest
+	d.requireNoError(err)
+	if json.Unmarshal(output, &orphan) != nil || string(orphan.Body) != formatPayout("job") || string(orphan.Reply) != "1" {
+		t.Errorf("the orphans are %s, expected only the retry with its reply", output)
+	}
 }

@@ -86,13 +86,13 @@ type OrphanList struct {
 	endpoint string
 	state    *engine.State
 	// The maps have indexes of Requests. indexByFetch covers only the present group.
-	indexByKey   map[string]int
+	indexesByKey map[string][]int
 	indexByFetch map[stateview.FetchKey]int
 }
 
 // NewOrphanList returns an empty list.
 func NewOrphanList(endpoint string) *OrphanList {
-	return &OrphanList{endpoint: endpoint, indexByKey: map[string]int{}}
+	return &OrphanList{endpoint: endpoint, indexesByKey: map[string][]int{}}
 }
 
 // BeginGroup adds the unanswered requests in state, which is that of a group at the cut.
@@ -142,13 +142,28 @@ func (l *OrphanList) addRequest(t *engine.Transaction, pending *enginepb.Pending
 	if pending.Endpoint != l.endpoint {
 		return
 	}
-	key := l.state.GetIdempotencyKey(t, pending)
-	if _, isListed := l.indexByKey[key]; !isListed {
-		chosen := httprequest.Decode(bytes.Clone(pending.Body))
-		l.indexByKey[key] = len(l.Requests)
-		l.Requests = append(l.Requests, reconcile.ProcessedRequest{
-			Key: key, Method: chosen.Method, Path: chosen.Path, Body: signing.FormatBody(chosen.Body), Transaction: strings.Clone(t.Id),
-		})
+	key, chosen := l.state.GetIdempotencyKey(t, pending), httprequest.Decode(bytes.Clone(pending.Body))
+	request := reconcile.ProcessedRequest{
+		Key: key, Method: chosen.Method, Path: chosen.Path, Body: signing.FormatBody(chosen.Body), Transaction: strings.Clone(t.Id),
 	}
-	l.indexByFetch[stateview.FetchKey{Transaction: t.Number, Operation: pending.Id}] = l.indexByKey[key]
+	// A program's retry keeps the key, and may change the rest. It replaces a request that has certainly had no effect.
+	indexes := l.indexesByKey[key]
+	position := slices.IndexFunc(indexes, func(index int) bool { return hashRequest(&l.Requests[index]) == hashRequest(&request) })
+	if position < 0 && len(indexes) == 1 && l.Requests[indexes[0]].Reply == nil && !l.hasOtherUnansweredRequest(t, pending) {
+		position, l.Requests[indexes[0]] = 0, request
+	} else if position < 0 {
+		position, l.indexesByKey[key], l.Requests = len(indexes), append(indexes, len(l.Requests)), append(l.Requests, request)
+	}
+	l.indexByFetch[stateview.FetchKey{Transaction: t.Number, Operation: pending.Id}] = l.indexesByKey[key][position]
+}
+
+func hashRequest(request *reconcile.ProcessedRequest) uint64 {
+	return signing.HashRequest(request.Method, request.Path, request.Body)
+}
+
+// hasOtherUnansweredRequest reports whether the service may have processed an operation of t without a reply, apart from pending.
+func (l *OrphanList) hasOtherUnansweredRequest(t *engine.Transaction, pending *enginepb.PendingOperation) bool {
+	return slices.ContainsFunc(l.state.ListSentRequests(t), func(sent *programpb.SentRequest) bool {
+		return sent.Endpoint == l.endpoint && !sent.HasReply && sent.Operation != pending.Id
+	})
 }

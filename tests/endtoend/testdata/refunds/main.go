@@ -1,7 +1,12 @@
 // Command refunds serves a program whose message selects how it pays.
 package main
 
-import "github.com/gendry-freight/reprise"
+import (
+	"errors"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+)
 
 type payout struct {
 	Job string `json:"job"`
@@ -21,6 +26,11 @@ func settleJob(tx *reprise.Tx, job string) (result struct{}, err error) {
 		_, err = bank.Fetch(tx, payout{job})
 	case "wire":
 		_, err = wire.Fetch(tx, payout{job})
+	case "retry":
+		named := bank.WithRequestID(job)
+		if _, err = named.WithTimeout(time.Second).Fetch(tx, payout{"throttled"}); errors.Is(err, reprise.ErrFetchFailed) {
+			_, err = named.Fetch(tx, payout{job})
+		}
 	case "child":
 		tx.Start(reprise.StartRequest{ID: job + "-child", Program: "wire", Input: job})
 	case "stage":
