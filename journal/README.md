@@ -620,3 +620,5 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [The release of one endpoint paid what the source had paid through another](release-ignored-other-endpoints.md)
 - [Extended deadlines made a restore hold the wrong transactions](extension-confused-restore-holds.md)
 - [A restore undid an abort that the archive had](archived-abort-was-undone.md)
+- [`restore orphans` gave a retry's reply to the first attempt](orphan-with-the-wrong-body.md)
+- [An abandoned growth blocked the next one](abandoned-growth-blocked-the-next.md)

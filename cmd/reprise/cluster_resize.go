@@ -18,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/admin/resize"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
+	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -156,7 +157,7 @@ func (o *clusterResizeOptions) prepareTarget(ctx context.Context, command *cobra
 	if target.GetGroupCount() == present.GetGroupCount() && len(hosts) == 0 || o.isDryRun && o.machines.topologyPath == "" {
 		return encoded, nil
 	}
-	file, planned, err := o.planGroups(ctx, cluster, target, hosts)
+	file, planned, err := o.planGroups(ctx, cluster, present, target, hosts)
 	if err != nil || o.isDryRun {
 		return nil, err
 	}
@@ -168,13 +169,20 @@ func (o *clusterResizeOptions) prepareTarget(ctx context.Context, command *cobra
 
 // planGroups returns the topology file, and a topology with at least the groups of target.
 func (o *clusterResizeOptions) planGroups(
-	ctx context.Context, cluster *client.Client, target *keyspace.ShardMap, hosts []string,
+	ctx context.Context, cluster *client.Client, present, target *keyspace.ShardMap, hosts []string,
 ) (file, planned *topology.Topology, err error) {
 	path := o.machines.topologyPath
 	if path == "" {
 		return nil, nil, errors.New("new groups need --topology")
 	}
 	file, planned, err = loadClusterTopology(ctx, cluster, path)
+	if err != nil {
+		return nil, nil, err
+	}
+	entries, err := cluster.ListRegistryEntries(ctx, registry.AddressPrefix)
+	for index := present.GetGroupCount(); err == nil && index < len(planned.Groups); index++ {
+		err = registry.CheckAnnouncement(entries, planned, index)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

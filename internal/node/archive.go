@@ -33,8 +33,13 @@ func checkArchiveIsUnused(config Config) error {
 	if err != nil {
 		return err
 	}
-	err = archive.Timeline{Store: store, ClusterID: config.Topology.ClusterID}.GetGroup(config.Self.Group).CheckUnused()
-	if errors.Is(err, archive.ErrUsed) {
+	group := archive.Timeline{Store: store, ClusterID: config.Topology.ClusterID}.GetGroup(config.Self.Group)
+	if err = group.CheckUnused(); errors.Is(err, archive.ErrUsed) {
+		// After an error the general refusal follows.
+		if directories, _ := group.ListAbandonedDirectories(); len(directories) > 0 {
+			return fmt.Errorf("the archive shows that group %d has run, but was never added; start this node with an empty directory if three others "+
+				"have their disks, or stop them all, empty their runtime directories, and delete %q from the archive and its witness", config.Self.Group, directories)
+		}
 		return fmt.Errorf("the archive shows that group %d of cluster %q has run; start a node whose disk was lost with an empty directory, "+
 			"run 'reprise restore plan' if three or more are lost, or give a new cluster another cluster_id", config.Self.Group, config.Topology.ClusterID)
 	} else if err == nil {

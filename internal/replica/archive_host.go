@@ -283,6 +283,9 @@ func (h *archiveHost) GetRetentions() (archiveRetention, resultRetention time.Du
 
 // AnnouncePoints implements archive.Host.
 func (h *archiveHost) AnnouncePoints(points []*archive.Point) {
+	if h.self.Group >= len(h.getLatestPoint().GetStreams()) {
+		return // The growth may be abandoned, and no other group must then record that this log has existed.
+	}
 	frame := &peerpb.Frame{ArchiveUrl: h.url, ArchivePoints: points}
 	for group := range h.getLatestPoint().GetStreams() {
 		if group != h.self.Group && len(points) > 0 && archive.HasGroup(h.getLatestPoint(), group) {

@@ -1,13 +1,18 @@
 package endtoend
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/admin/resize"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 func TestAnnouncedGroupWithoutMachinesLeavesTheClusterHealthy(t *testing.T) {
@@ -36,4 +41,45 @@ func TestAnnouncedGroupWithoutMachinesLeavesTheClusterHealthy(t *testing.T) {
 		h.requireNoError(h.cluster.Kill(platform.NodeID{Group: 1, Slot: slot}))
 	}
 	waitForHealth(reprisev1.Health_HEALTH_UNAVAILABLE, 2)
+}
+
+func TestClusterGrowsAfterAnAbandonedGrowth(t *testing.T) {
+	t.Parallel()
+	archiveDirectory := t.TempDir()
+	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + archiveDirectory})
+	d.requireNoError(d.cluster.StartGroups(d.ctx, 2))
+	d.requireNoError(resize.AnnounceGroups(d.ctx, d.client, d.cluster.GetTopology().Groups, 1, io.Discard))
+	timeline := "cluster-" + d.cluster.GetTopology().ClusterID
+	d.waitUntil("group 1 has archived a segment", func() bool {
+		receipts, _ := filepath.Glob(filepath.Join(archiveDirectory, timeline, "receipts", "group-1", "log", "*", "*"))
+		return len(receipts) > 1
+	})
+	d.payJob("first")
+	added := d.cluster.GetTopology().ListNodeIDs()[platform.GroupSize:]
+	for _, id := range added {
+		d.requireNoError(errors.Join(d.cluster.Kill(id), d.cluster.Erase(id), os.RemoveAll(d.cluster.GetPaths(id).RuntimeDirectory)))
+	}
+
+	moved, movedPath := d.cluster.GetTopology().Clone(), filepath.Join(t.TempDir(), "topology.toml")
+	moved.Groups[1].Nodes[0].Client = "127.0.0.1:1"
+	d.requireNoError(moved.Save(movedPath))
+	d.runClusterCommand(false, "an earlier resize has announced node 1/0", "resize", "--groups", "2", "--topology", movedPath, "--timeout", "30s")
+
+	initializeNode := func(expectsSuccess bool, expectedText string, id platform.NodeID) {
+		requireCommand(t, expectsSuccess, expectedText, "node", "init", "--topology", d.cluster.GetTopologyPath(), "--group=1", fmt.Sprint("--slot=", id.Slot),
+			"--data-dir", d.cluster.GetPaths(id).DataDirectory, "--runtime-dir", d.cluster.GetPaths(id).RuntimeDirectory)
+	}
+	directories := []string{timeline + "/group-1", timeline + "/receipts/group-1"}
+	initializeNode(false, fmt.Sprintf("delete %q", directories), added[0])
+	for _, directory := range directories {
+		d.requireNoError(os.RemoveAll(filepath.Join(archiveDirectory, directory)))
+	}
+	for _, id := range added {
+		initializeNode(true, "", id)
+	}
+	d.requireNoError(d.cluster.Recover())
+	d.runClusterCommand(true, "Group 1 has 2048 shards", "resize", "--groups", "2", "--topology", d.cluster.GetTopologyPath(), "--timeout", "2m")
+	d.payJob("second")
+	d.waitForArchive()
+	d.planRestore("The restore is exact")
 }

@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"strconv"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -47,6 +48,24 @@ func NewGroupEntry(index int, group topology.Group) *reprisev1.RegistryEntry {
 	}
 	value, _ := json.Marshal(nodes) // It cannot fail.
 	return &reprisev1.RegistryEntry{Name: groupPrefix + strconv.Itoa(index), Value: string(value)}
+}
+
+// CheckAnnouncement returns an error if entries announce the group with the given index under other addresses. Running nodes
+// adopt only the first announcement, and the replacements of its machines.
+func CheckAnnouncement(entries []*reprisev1.RegistryEntry, planned *topology.Topology, index int) error {
+	announced := planned.Clone()
+	announced.Groups = announced.Groups[:index]
+	announced = ApplyAddresses(announced, entries)
+	if len(announced.Groups) == index {
+		return nil
+	}
+	for slot, node := range announced.Groups[index].Nodes {
+		if !node.HasSameAddresses(planned.Groups[index].Nodes[slot]) {
+			return fmt.Errorf("an earlier resize has announced node %d/%d as %s; list it so in the topology file, and then change it with 'reprise cluster replace'",
+				index, slot, node.Client)
+		}
+	}
+	return nil
 }
 
 // NewRetirementEntry returns the entry after which the nodes of a removed group answer no request.

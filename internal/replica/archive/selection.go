@@ -217,5 +217,16 @@ func (g Group) CheckUnused() error {
 	return err
 }
 
+// ListAbandonedDirectories returns the group's directories if neither its log nor that of group 0 has it in the shard map.
+func (g Group) ListAbandonedDirectories() ([]string, error) {
+	for _, group := range []Group{g, g.GetGroup(0)} {
+		tail, _, err := group.ReadTail()
+		if last := tail.GetLastPoint(); err != nil || last == nil || g.Number < len(last.Streams) {
+			return nil, err
+		}
+	}
+	return []string{g.getName(), g.getReceiptName()}, nil
+}
+
 // ErrUsed is the error of CheckUnused.
 var ErrUsed = errors.New("the archive has a log of this group")
