@@ -34,7 +34,8 @@ func checkArchiveIsUnused(config Config) error {
 		return err
 	}
 	group := archive.Timeline{Store: store, ClusterID: config.Topology.ClusterID}.GetGroup(config.Self.Group)
-	if err = group.CheckUnused(); errors.Is(err, archive.ErrUsed) {
+	err = group.CheckUnused()
+	if errors.Is(err, archive.ErrUsed) {
 		// After an error the general refusal follows.
 		if directories, _ := group.ListAbandonedDirectories(); len(directories) > 0 {
 			return fmt.Errorf("the archive shows that group %d has run, but was never added; start this node with an empty directory if three others "+

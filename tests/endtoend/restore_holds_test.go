@@ -24,6 +24,7 @@ func startRefundDrill(t *testing.T, declaration topology.Archive) *archiveDrill 
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
 		if err != nil || string(body) == formatPayout("throttled") {
+			response.Header().Set("Retry-After", "60") // No attempt is then in flight at the timeout.
 			response.WriteHeader(http.StatusTooManyRequests)
 			return
 		}
@@ -58,7 +59,9 @@ func (d *archiveDrill) selectMethod(id, method string) {
 func (d *archiveDrill) requirePaidJobs(expected ...string) {
 	d.Helper()
 	payments, _ := d.bank.listPayments()
-	if !slices.EqualFunc(payments, expected, func(payment client.ProcessedRequest, job string) bool { return string(payment.Body) == formatPayout(job) }) {
+	if !slices.EqualFunc(payments, expected, func(payment client.ProcessedRequest, job string) bool {
+		return string(payment.Body) == formatPayout(job)
+	}) {
 		d.Fatalf("the bank has the payments %+v, expected %q", payments, expected)
 	}
 }

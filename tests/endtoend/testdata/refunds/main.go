@@ -28,7 +28,7 @@ func settleJob(tx *reprise.Tx, job string) (result struct{}, err error) {
 		_, err = wire.Fetch(tx, payout{job})
 	case "retry":
 		named := bank.WithRequestID(job)
-		if _, err = named.WithTimeout(time.Second).Fetch(tx, payout{"throttled"}); errors.Is(err, reprise.ErrFetchFailed) {
+		if _, err = named.WithTimeout(3*time.Second).Fetch(tx, payout{"throttled"}); errors.Is(err, reprise.ErrFetchFailed) {
 			_, err = named.Fetch(tx, payout{job})
 		}
 	case "child":
