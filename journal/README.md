@@ -622,3 +622,6 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A restore undid an abort that the archive had](archived-abort-was-undone.md)
 - [`restore orphans` gave a retry's reply to the first attempt](orphan-with-the-wrong-body.md)
 - [An abandoned growth blocked the next one](abandoned-growth-blocked-the-next.md)
+- [Requests for a failed group filled a node's pool](failed-group-fills-the-request-pool.md)
+- [The keys of a retired group kept an administrator's access](retired-group-keeps-its-access.md)
+- [A batch that a client could not decode stalled its stream](undecodable-batch-stalls-a-stream.md)

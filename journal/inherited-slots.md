@@ -14,6 +14,9 @@ Taking every failed dial for a crash was rejected: a long pause causes those too
 A later review, by a model, rejected two more ideas without building them. The kernel of a paused process still acknowledges packets, but a paused virtual machine and a cut-off leader are as silent as a dead one.
 A cut-off leader could close its connections when its lease ends, but the service may go on working, and a request with effects would lose its reply.
 
+**Still open.** An independent test, by a model, doubled the limit with a pause and then a restart of the successor. The successor ends the inherited claims, and keeps their slots only in its memory.
+Reporting them to the third leader does not help once that process has ended, and assuming a full share for every silent node would block idle endpoints. The slots would have to stay in the replicated state, which was not attempted.
+
 **Cost.** Four queries per term, and one per tick and node while attempts remain. After a handover, a saturated read-only endpoint waits for the predecessor's requests, whose replies are discarded.
 
 **Tests.** `TestKilledLeaderOccupiesNoSlot` on real processes; `TestLeaderCrashFreesTheSlotsOfASaturatedEndpoint` and `TestHandoversKeepMaxConcurrency` in the simulator. The README names those of the silent leader.

@@ -3,6 +3,7 @@ package clients
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -66,6 +67,9 @@ func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, "the token has expired", http.StatusUnauthorized)
 	case fault == "/retire-groups" && bytes.Contains(body, []byte(`"fails_if_retired":true`)):
 		http.Error(writer, `{"code":"failed_precondition","details":[{"type":"reprise.v1.Error"}]}`, http.StatusBadRequest)
+	case fault == "/break-stream" && method == "StreamOutcomes":
+		const emptyBatch = `{"transactions":[],"cursor":1}`
+		_, _ = fmt.Fprintf(writer, "\x00\x00\x00\x00%c%s\x00\x00\x00\x00\x01{", len(emptyBatch), emptyBatch) // The client reports a failure.
 	case fault == "/slow-link":
 		p.forwarder.ServeHTTP(slowWriter{writer}, request)
 	case method == "Submit":

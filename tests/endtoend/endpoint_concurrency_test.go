@@ -52,13 +52,18 @@ type saturatedCluster struct {
 }
 
 func startSaturatedCluster(t *testing.T, requestCount int, isReadOnly bool) saturatedCluster {
+	return startSaturatedEndpoint(t, requestCount, topology.Endpoint{ReadOnly: &isReadOnly})
+}
+
+func startSaturatedEndpoint(t *testing.T, requestCount int, endpoint topology.Endpoint) saturatedCluster {
 	service := &blockingService{released: make(chan struct{})}
 	service.releaseRequests = sync.OnceFunc(func() { close(service.released) })
 	server := httptest.NewServer(service)
 	t.Cleanup(server.Close)
 	t.Cleanup(service.releaseRequests)
+	endpoint.URL, endpoint.MaxConcurrency, endpoint.Timeout = server.URL, testedMaxConcurrency, topology.Duration(10*time.Minute)
 	programs := startProgramCluster(t, fetchProgramPath, localcluster.Config{GroupCount: 1, Endpoints: map[string]topology.Endpoint{
-		"once":       {URL: server.URL, ReadOnly: &isReadOnly, MaxConcurrency: testedMaxConcurrency, Timeout: topology.Duration(10 * time.Minute)},
+		"once":       endpoint,
 		"idempotent": {URL: newProbeServer(t), Idempotent: true},
 	}})
 	h := &harness{T: t, ctx: programs.ctx, cluster: programs.nodes, client: programs.client}
@@ -136,4 +141,28 @@ func TestKilledLeaderOccupiesNoSlot(t *testing.T) {
 func TestKnownIssueNewLeaderIgnoresTheReadOnlyRequestsOfAPausedOne(t *testing.T) {
 	t.Parallel()
 	testkit.AllowFailure(t, startSaturatedCluster(t, 2*testedMaxConcurrency, true).checkConcurrencyAcrossFailover())
+}
+
+// Only the second leader knows of the slots of the first, once it has ended their claims.
+func TestKnownIssueThirdLeaderIgnoresTheRequestsOfAPausedOne(t *testing.T) {
+	t.Parallel()
+	c := startSaturatedEndpoint(t, 2*testedMaxConcurrency, topology.Endpoint{ReadOnly: new(false), Idempotent: true})
+	first, err := c.cluster.FindLeader(c.ctx, 0)
+	c.requireNoError(err)
+	c.requireNoError(c.cluster.Pause(first))
+	c.waitUntil("another node leads", func() bool {
+		leader, err := c.cluster.FindLeader(c.ctx, 0)
+		return err == nil && leader != first
+	})
+	time.Sleep(2 * time.Second) // The inherited claims of an idempotent endpoint end after 0.5 s.
+	c.programs.killLeader(0)
+	endTime := time.Now().Add(10 * time.Second)
+	c.waitUntil("a further request arrives, or none will", func() bool {
+		return c.service.changeCount(0) > testedMaxConcurrency || time.Now().After(endTime)
+	})
+	var violation error
+	if peakCount := c.service.changeCount(0); peakCount > testedMaxConcurrency {
+		violation = fmt.Errorf("the service had %d requests in flight, expected max_concurrency = %d", peakCount, testedMaxConcurrency)
+	}
+	testkit.AllowFailure(t, violation)
 }

@@ -89,6 +89,23 @@ func TestStartingNodeGivesAnExpiredCertificateNoAccess(t *testing.T) {
 	}
 }
 
+func TestCertificateOfARetiredGroupGivesNoAccess(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{GroupCount: 2, Secure: true})
+	countAcceptingNodes := h.newCertificateProbe(h.cluster.GetCredentialsDirectory(), platform.NodeID{Group: 1})
+	h.runClusterCommand(true, "Group 1 is removed", "resize", "--groups", "1", "--topology", h.cluster.GetTopologyPath())
+	h.waitUntil("group 0 accepts the certificate", func() bool { return countAcceptingNodes() >= platform.GroupSize })
+	h.runClusterCommand(true, "is retired", "retire", "1")
+	h.waitUntil("no node accepts the certificate", func() bool { return countAcceptingNodes() == 0 })
+	for slot := range platform.GroupSize {
+		h.waitUntil("the node knows that its group is retired", func() bool {
+			_, answer := h.callWithToken(platform.NodeID{Group: 1, Slot: slot}, "", "/readyz", "")
+			return strings.Contains(answer, "group 1 is retired")
+		})
+	}
+	h.depositFunds("shipper", 1)
+}
+
 func TestRenewalRetiresThePreviousCertificate(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t, localcluster.Config{Secure: true})

@@ -16,6 +16,7 @@ from unittest.mock import patch
 import aiohttp
 
 from reprise_client import Client, CounterChange, CounterKey, ErrorCode, MapKey, RepriseError, Transaction, WriteResult
+from reprise_client._json import decode_json
 
 MAX_INT64 = 2**63 - 1
 
@@ -113,6 +114,15 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await self.require_error(anext(retired.stream_outcomes(cursors=[0, 0])), "failed_precondition")
         async with aclosing(retired.stream_outcomes()) as batches:
             await anext(batches)
+
+    async def test_reports_a_batch_that_never_decodes(self) -> None:
+        broken = self.create_client(url=f"{os.environ['REPRISE_URL']}/break-stream", timeout_ms=5000)
+        async with aclosing(broken.stream_outcomes()) as batches:
+            await anext(batches)
+            await self.require_error(anext(batches), "unavailable")
+
+    def test_decodes_long_integers(self) -> None:
+        self.assertEqual(decode_json(b"[1%b]" % (b"0" * 5000)), [10**5000])
 
     async def test_reports_refusals(self) -> None:
         id = "py-refused"

@@ -22,6 +22,9 @@ export interface Topology {
 export class GroupStream<Result> {
   readonly #controller = new AbortController();
   #messages: AsyncGenerator<GroupBatch<Result>, never> | undefined;
+  #isFirstMessage = true;
+  /** The time since the last batch that was not the empty first one of its connection. */
+  #stalledMs = 0;
 
   constructor(
     private readonly transport: Transport,
@@ -30,12 +33,14 @@ export class GroupStream<Result> {
   ) {}
 
   async readBatch(): Promise<GroupBatch<Result>> {
-    const retryRead = () =>
-      this.transport.retryQuery(() => this.#readMessage(), performance.now() + this.timeoutMs, this.#controller.signal);
+    const startTime = performance.now() - this.#stalledMs;
+    const retryRead = (retryStartTime: number) =>
+      this.transport.retryQuery(() => this.#readMessage(), retryStartTime + this.timeoutMs, this.#controller.signal);
     // A node ends a stream when its token expires. With a valid one, the first batch of the next stream arrives at once.
-    const batch = await retryRead().catch((error) =>
-      convertError(error).code === "unauthenticated" ? retryRead() : Promise.reject(error),
+    const batch = await retryRead(startTime).catch((error) =>
+      convertError(error).code === "unauthenticated" ? retryRead(performance.now()) : Promise.reject(error),
     );
+    this.#stalledMs = this.#isFirstMessage ? performance.now() - startTime : 0;
     this.request.cursor = batch.cursor;
     this.request.from_latest = false;
     this.request.fails_if_retired = true;
@@ -47,6 +52,7 @@ export class GroupStream<Result> {
   }
 
   async #readMessage(): Promise<GroupBatch<Result>> {
+    this.#isFirstMessage = !this.#messages;
     this.#messages ??= this.transport.streamMessages("StreamOutcomes", encodeJson(this.request), this.#controller.signal);
     try {
       return (await this.#messages.next()).value;

@@ -115,6 +115,12 @@ describe("Client", { concurrency: true }, () => {
     await batches.return();
   });
 
+  test("reports a batch that never decodes", async () => {
+    const batches = createClient({ url: `${REPRISE_URL}/break-stream`, timeoutMs: 5000 }).streamOutcomes();
+    await batches.next();
+    await assert.rejects(batches.next(), { code: "unavailable" });
+  });
+
   test("reports refusals", async () => {
     const id = "ts-refused";
     await assert.rejects(startStore(createClient({ token: "wrong" }), id), { code: "unauthenticated" });

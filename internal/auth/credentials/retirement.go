@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/x509"
 	"fmt"
 	"strconv"
@@ -20,6 +21,8 @@ type Registry interface {
 	// HasMajorityReached is false until a majority of the group has reported its clocks.
 	HasMajorityReached(time.Time) bool
 	IsTimeKnown() bool
+	// FindRetirementEntry returns nil unless group is retired.
+	FindRetirementEntry(group int) *reprisev1.RegistryEntry
 }
 
 // SetRegistry makes n refuse retired and expired certificates.
@@ -56,7 +59,18 @@ func (n *Node) CheckCertificate(certificate *x509.Certificate) error {
 		return fmt.Errorf("the certificate of %s has expired at %s; run 'reprise credentials renew'",
 			certificate.Subject.CommonName, certificate.NotAfter.UTC().Format(time.RFC3339))
 	}
+	if n.findGroupRetirement(certificate) != nil {
+		return fmt.Errorf("the certificate of %s belongs to a retired group", certificate.Subject.CommonName)
+	}
 	return n.checkRetirement(certificate)
+}
+
+func (n *Node) findGroupRetirement(certificate *x509.Certificate) *reprisev1.RegistryEntry {
+	id, err := parseNodeID(certificate, n.clusterID)
+	if registry := n.registry.Load(); err == nil && registry != nil {
+		return (*registry).FindRetirementEntry(id.Group)
+	}
+	return nil
 }
 
 // CheckProvisionalExpiry returns an error if certificate has expired by this node's clock, while the group's time is unknown.
@@ -84,11 +98,11 @@ func (n *Node) checkRetirement(certificate *x509.Certificate) error {
 // CheckOwnCertificate returns an error if the certificate in use is retired.
 func (n *Node) CheckOwnCertificate() error { return n.checkRetirement(n.certificate.Load().Leaf) }
 
-// FindCertificateEntry returns the registry's entry for the slot of a verified certificate, or nil.
+// FindCertificateEntry returns the registry's entry for the retired group, or else for the slot, of a verified certificate, or nil.
 func (n *Node) FindCertificateEntry(certificate *x509.Certificate) *reprisev1.RegistryEntry {
 	id, err := parseNodeID(certificate, n.clusterID)
 	if registry := n.registry.Load(); err == nil && registry != nil {
-		return (*registry).FindEntry(n.entryPrefix + id.String())
+		return cmp.Or((*registry).FindRetirementEntry(id.Group), (*registry).FindEntry(n.entryPrefix+id.String()))
 	}
 	return nil
 }

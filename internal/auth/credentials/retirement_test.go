@@ -17,6 +17,8 @@ func (r *singleEntryRegistry) FindEntry(name string) *reprisev1.RegistryEntry {
 	return map[string]*reprisev1.RegistryEntry{r.entry.GetName(): r.entry}[name]
 }
 
+func (*singleEntryRegistry) FindRetirementEntry(int) *reprisev1.RegistryEntry { return nil }
+
 func (*singleEntryRegistry) IsTimeKnown() bool { return true }
 
 func (*singleEntryRegistry) HasMajorityReached(time.Time) bool { return false }

@@ -73,6 +73,11 @@ func NewRetirementEntry(group int) *reprisev1.RegistryEntry {
 	return &reprisev1.RegistryEntry{Name: retirementPrefix + strconv.Itoa(group)}
 }
 
+// FindRetirementEntry returns the stored result of NewRetirementEntry, or nil.
+func (s *Store) FindRetirementEntry(group int) *reprisev1.RegistryEntry {
+	return s.FindEntry(retirementPrefix + strconv.Itoa(group))
+}
+
 // ApplyAddresses returns a copy of base with the groups and addresses in entries. It ignores entries that it cannot decode.
 func ApplyAddresses(base *topology.Topology, entries []*reprisev1.RegistryEntry) *topology.Topology {
 	entriesByName := map[string]*reprisev1.RegistryEntry{}

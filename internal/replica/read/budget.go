@@ -5,6 +5,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/request"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	maxHeadroomBytes    = 64 << 20
 	maxReservationBytes = budgetBytes - 2*maxHeadroomBytes
 	maxQueuedAddresses  = 1 << 20
+	// maxDelayedReads leaves most of a node's pool of requests to the groups that answer.
+	maxDelayedReads = 2048
 )
 
 // memoryBudget bounds the values of the reads in progress. Their size is not known before they arrive, so each read
@@ -96,4 +99,18 @@ func (c *Coordinator) moveToDelayedBudget(pending *pendingRead) bool {
 		c.releaseBytes(&c.initialBudget, pending.maxBytes)
 	}
 	return pending.budget == &c.delayedBudget
+}
+
+// countDelayedRead reports whether pending may go on waiting for a group, and then counts it until its end.
+func (c *Coordinator) countDelayedRead(pending *pendingRead) bool {
+	if !pending.isDelayed && c.delayedCount < maxDelayedReads {
+		done := pending.done
+		pending.isDelayed = true
+		c.delayedCount++
+		pending.done = func(snapshot *Snapshot, err *request.Error) {
+			c.delayedCount--
+			done(snapshot, err)
+		}
+	}
+	return pending.isDelayed
 }

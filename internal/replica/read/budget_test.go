@@ -58,6 +58,23 @@ func TestReadsOfUnavailableGroupDelayNoOthers(t *testing.T) {
 	}
 }
 
+func TestReadsThatWaitForAGroupAreBounded(t *testing.T) {
+	f := newFixture(t)
+	f.groups[1].hasLeader = false
+	failureCount := 0
+	for range maxDelayedReads + 10 {
+		f.coordinator.Read(mapEntries, func(*Snapshot, *request.Error) { failureCount++ })
+	}
+	f.world.RunFor(readResendInterval)
+	if failureCount != 10 {
+		t.Errorf("%d reads have failed after %v, expected 10", failureCount, readResendInterval)
+	}
+	f.world.RunFor(readTimeout + readAttemptTimeout)
+	if count := f.coordinator.delayedCount; count != 0 {
+		t.Errorf("%d reads still count as delayed, expected 0", count)
+	}
+}
+
 func TestLargeReadsWaitForTheBudget(t *testing.T) {
 	f := newFixture(t)
 	countsByCode := f.startLargeReads(200)

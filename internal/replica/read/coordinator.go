@@ -52,6 +52,8 @@ type Coordinator struct {
 	// initialBudget serves the first attempt of a read until readResendInterval, and delayedBudget all the rest. So the
 	// reads that wait for an unavailable group leave memory for the others.
 	initialBudget, delayedBudget memoryBudget
+	// delayedCount covers the reads with isDelayed.
+	delayedCount int
 }
 
 // Snapshot is the result of a read.
@@ -77,6 +79,8 @@ type pendingRead struct {
 	// maxBytes is what each attempt reserves. queueElement is set while the read waits for that.
 	maxBytes     int
 	queueElement *list.Element
+	// isDelayed is set once the read is known to wait for a group.
+	isDelayed bool
 
 	// The remaining fields belong to the present attempt.
 	id           uint64
@@ -158,7 +162,7 @@ func (c *Coordinator) superviseAttempt(id uint64, remainingTime time.Duration) {
 			if !part.isAnswered && (remainingTime <= readResendInterval || c.isCutOff()) {
 				c.handleUnreachableLeader(pending, part.group)
 				return
-			} else if !part.isAnswered && !c.moveToDelayedBudget(pending) {
+			} else if !part.isAnswered && !(c.countDelayedRead(pending) && c.moveToDelayedBudget(pending)) {
 				c.abandonSessions(pending)
 				c.retryRead(pending, part.group, "it has not answered in time")
 				return
@@ -230,7 +234,8 @@ func (c *Coordinator) retryRead(pending *pendingRead, group int, failure string)
 	reportFailure := func() {
 		pending.done(nil, request.NewError(request.Unavailable, "group %d cannot serve the read: %s", group, failure))
 	}
-	if elapsed >= readTimeout || elapsed >= readResendInterval && c.isCutOff() {
+	if elapsed >= readTimeout || elapsed >= readResendInterval && c.isCutOff() ||
+		elapsed >= maxReadRetryDelay && !c.countDelayedRead(pending) {
 		reportFailure()
 		return
 	}

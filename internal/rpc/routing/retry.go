@@ -92,6 +92,9 @@ func (r *Router) runAttempt(ctx context.Context, current call, slotOffset int) *
 	}
 	slot := (members.getLeaderSlot() + slotOffset) % len(members.watchdogs)
 	err := rpc.DecodeError(members.watchdogs[slot].runAttempt(ctx, current))
+	if ctx.Err() == nil && !current.acceptsFollower {
+		members.outage.recordAttempt(isNodeFailure(ctx, err))
+	}
 	if isNodeFailure(ctx, err) && !current.acceptsFollower {
 		members.recordFailure(slot, err)
 		r.signalFailure()
@@ -144,8 +147,20 @@ func (r *Router) runCall(ctx context.Context, current call) error {
 		wasLeaderless bool
 		// wasUnauthenticated refers to the previous attempt.
 		wasUnauthenticated bool
+		isCounted          bool
 	)
 	for slotOffset := 0; ctx.Err() == nil; {
+		if !isCounted {
+			release, mayWait := r.countWaitingCall(current)
+			if !mayWait {
+				lastErr = reprisev1.NewError(rpc.Unavailable, "it does not answer, and too many calls wait for it")
+				break
+			}
+			isCounted = release != nil
+			if isCounted {
+				defer release()
+			}
+		}
 		startTime := time.Now()
 		err := r.runAttempt(ctx, current, slotOffset)
 		if err == nil {

@@ -50,6 +50,8 @@ type Router struct {
 	tableMutex     sync.Mutex
 	gatewayAddress string
 	failures       chan struct{}
+	// These count the calls that wait for failed groups.
+	waitingCallCount, waitingLongPollCount atomic.Int64
 }
 
 // New returns a Router. It opens no connection.
@@ -71,6 +73,7 @@ type group struct {
 	gateway atomic.Pointer[watchdog]
 	// refreshMutex serializes followRedirect.
 	refreshMutex sync.Mutex
+	outage       outage
 
 	mutex      sync.Mutex
 	leaderSlot int

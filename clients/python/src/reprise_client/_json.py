@@ -32,10 +32,16 @@ def decode_fraction(literal: str) -> float | Decimal:
 
 
 _decoder = json.JSONDecoder(parse_float=decode_fraction)
+# int refuses text above 4,300 digits, and Decimal does not.
+_long_integer_decoder = json.JSONDecoder(parse_float=decode_fraction, parse_int=lambda literal: int(Decimal(literal)))
 
 
 def decode_json(data: bytes) -> Any:
-    return _decoder.decode(data.decode())
+    text = data.decode()
+    try:
+        return _decoder.decode(text)
+    except ValueError:
+        return _long_integer_decoder.decode(text)
 
 
 def format_key(key: object) -> str:

@@ -17,17 +17,21 @@ class GroupStream:
     def __init__(self, transport: Transport, request: dict[str, Any], timeout: float) -> None:
         self._transport = transport
         self._request = request
-        self._timeout = timeout
+        self._timeout = self._remaining_timeout = timeout
+        self._is_first_message = True
         self._messages: AsyncGenerator[Any, None] | None = None
 
     async def read_batch(self) -> Any:
+        deadline = time.monotonic() + self._remaining_timeout
         try:
-            batch = await self._transport.retry_query(self._read_message, time.monotonic() + self._timeout)
+            batch = await self._transport.retry_query(self._read_message, deadline)
         except RepriseError as error:
             if error.code != "unauthenticated":
                 raise
             # A node ends a stream when its token expires. With a valid one, the first batch of the next stream arrives at once.
             batch = await self._transport.retry_query(self._read_message, time.monotonic() + self._timeout)
+        # The first batch of a connection is empty, so it does not show that the next one can be read.
+        self._remaining_timeout = deadline - time.monotonic() if self._is_first_message else self._timeout
         self._request.update(cursor=batch["cursor"], from_latest=False, fails_if_retired=True)
         return batch
 
@@ -36,6 +40,7 @@ class GroupStream:
             await self._messages.aclose()
 
     async def _read_message(self) -> Any:
+        self._is_first_message = self._messages is None
         self._messages = self._messages or self._transport.stream_messages("StreamOutcomes", encode_json(self._request))
         try:
             return await anext(self._messages)
