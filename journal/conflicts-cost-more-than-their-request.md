@@ -15,7 +15,7 @@ bytes without a bound, and a message for an executable of the first protocol was
 
 Rejected: caching the original's canonical form helps only if the ID repeats, and not for 10,000 different ones.
 
-**Cost.** A conflict with a finished transaction still reads its audit. A digest of format version 4 has the earlier rule for 32-bit floats, so a retry in another notation,
+**Cost.** About 20 ns per message, off the stages; the main job was not measured again. A conflict with a finished transaction still reads its audit. A digest of format version 4 has the earlier rule for 32-bit floats, so a retry in another notation,
 of less than half the size, gets the conflict that it got under that version.
 
 **Tests.** `TestSmallStartsConflictWithLargeOriginals` (3 s; before, `outcome_unknown` after 20 s), `TestConflictingLargeMessagesKeepTheLeader`, `TestRequestsTakeTurnsInComparisons`

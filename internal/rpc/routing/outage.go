@@ -13,11 +13,14 @@ const (
 	maxWaitingCalls, maxWaitingLongPolls, minWaitingCalls = 4096, 16384, 64
 )
 
+// waitingCounts counts the calls that wait for a failed group.
+type waitingCounts struct{ calls, longPolls atomic.Int64 }
+
 // outage tracks the failures of one group.
 type outage struct {
 	// startTime is that of the first failure since the last answer, or nil.
-	startTime    atomic.Pointer[time.Time]
-	waitingCount atomic.Int64
+	startTime atomic.Pointer[time.Time]
+	waiting   waitingCounts
 }
 
 func (o *outage) recordAttempt(isFailure bool) {
@@ -43,17 +46,17 @@ func (r *Router) countWaitingCall(current call) (release func(), mayWait bool) {
 	if !outage.isActive() {
 		return nil, true
 	}
-	totalCount, maxCount := &r.waitingCallCount, int64(maxWaitingCalls)
+	totalCount, groupCount, maxCount := &r.waiting.calls, &outage.waiting.calls, int64(maxWaitingCalls)
 	if current.isLongPoll {
-		totalCount, maxCount = &r.waitingLongPollCount, maxWaitingLongPolls
+		totalCount, groupCount, maxCount = &r.waiting.longPolls, &outage.waiting.longPolls, maxWaitingLongPolls
 	}
-	if totalCount.Load() >= maxCount && outage.waitingCount.Load() >= minWaitingCalls {
+	if totalCount.Load() >= maxCount && groupCount.Load() >= minWaitingCalls {
 		return nil, false
 	}
 	totalCount.Add(1)
-	outage.waitingCount.Add(1)
+	groupCount.Add(1)
 	return func() {
 		totalCount.Add(-1)
-		outage.waitingCount.Add(-1)
+		groupCount.Add(-1)
 	}, true
 }

@@ -39,8 +39,8 @@ func TestCallsForAFailedGroupAreBounded(t *testing.T) {
 		hasRecovered.Store(true)
 		calls.Wait()
 		runCall()
-		if count, expected := successCount.Load(), int64(maxWaitingCalls+1); count != expected || router.waitingCallCount.Load() != 0 {
-			t.Errorf("%d calls have succeeded and %d still count, expected %d and 0", count, router.waitingCallCount.Load(), expected)
+		if count, expected := successCount.Load(), int64(maxWaitingCalls+1); count != expected || router.waiting.calls.Load() != 0 {
+			t.Errorf("%d calls have succeeded and %d still count, expected %d and 0", count, router.waiting.calls.Load(), expected)
 		}
 		time.Sleep(2 * probeTimeout) // The watchdog stops.
 	})

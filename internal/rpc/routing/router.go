@@ -50,8 +50,7 @@ type Router struct {
 	tableMutex     sync.Mutex
 	gatewayAddress string
 	failures       chan struct{}
-	// These count the calls that wait for failed groups.
-	waitingCallCount, waitingLongPollCount atomic.Int64
+	waiting        waitingCounts
 }
 
 // New returns a Router. It opens no connection.
