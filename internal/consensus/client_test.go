@@ -81,6 +81,19 @@ func TestLeaderWithStalledStageLosesLeadership(t *testing.T) {
 	})
 }
 
+func TestLeaderReportsThatItsStalledStateStageHasMissedItsDeposition(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, noSnapshots)
+		leader, lease := c.waitForLease()
+		var reports []bool
+		c.getProcess(leader).node.config.ReportStalledLeader = func(isStalled bool) { reports = append(reports, isStalled) }
+		c.getMachine(leader).StallStage(platform.StageState, 10*time.Second)
+		c.waitForSuccessor(leader, lease, 5*time.Second)
+		c.waitUntil("the stall is reported", time.Second, func() bool { return slices.Equal(reports, []bool{true}) })
+		c.waitUntil("its end is reported", 10*time.Second, func() bool { return slices.Equal(reports, []bool{true, false}) })
+	})
+}
+
 func TestProposalsThatMeetAFailedTransferLeaveNoGap(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, noSnapshots)

@@ -103,6 +103,9 @@ type Config struct {
 	// ReportEarlyCommit, unless nil, tells that the entries of ApplyEarly up to index have committed. Apply gets them only
 	// once this node's own log has stored them. Calls may repeat an index.
 	ReportEarlyCommit func(index uint64)
+	// ReportStalledLeader, unless nil, runs on the log stage. It gets true when the node loses its leadership while the state stage
+	// is stalled and so cannot learn of that, and false once that stage answers again.
+	ReportStalledLeader func(isStalled bool)
 	// VerifySnapshot loads what WriteSnapshot has written into directory, and frees it again. It is called in a job on
 	// platform.QueueSnapshot. An error keeps the snapshot from replacing the previous one and the log, and matches
 	// platform.ErrCorrupt if the files were read.

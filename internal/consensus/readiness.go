@@ -36,6 +36,8 @@ type readinessState struct {
 	readinessReport
 	// pollTicks holds, for each stage, the tick of its unanswered poll, or 0.
 	pollTicks [platform.StageCount]int
+	// isStalledLeader is the last argument of Config.ReportStalledLeader.
+	isStalledLeader bool
 }
 
 func (n *Node) pollStages() {
@@ -57,13 +59,27 @@ func (n *Node) pollStages() {
 
 func (n *Node) receiveReadiness(report readinessReport) {
 	n.readiness.readinessReport, n.readiness.pollTicks[platform.StageState] = report, 0
+	n.reportStalledLeader(false)
 	n.updateReadiness()
 }
 
-// getStallReason is empty unless a poll has been unanswered for timeoutCount election timeouts.
+func (n *Node) reportStalledLeader(isStalled bool) {
+	if n.readiness.isStalledLeader != isStalled && n.config.ReportStalledLeader != nil {
+		n.config.ReportStalledLeader(isStalled)
+	}
+	n.readiness.isStalledLeader = isStalled
+}
+
+// isStageStalled reports whether the poll of stage has been unanswered for timeoutCount election timeouts.
+func (n *Node) isStageStalled(stage platform.StageID, timeoutCount int) bool {
+	pollTick := n.readiness.pollTicks[stage]
+	return pollTick != 0 && n.tickCount-pollTick >= timeoutCount*n.electionTicks
+}
+
+// getStallReason is empty unless isStageStalled holds for a stage.
 func (n *Node) getStallReason(timeoutCount int) string {
-	for stage, pollTick := range n.readiness.pollTicks {
-		if pollTick != 0 && n.tickCount-pollTick >= timeoutCount*n.electionTicks {
+	for stage := range platform.StageCount {
+		if n.isStageStalled(stage, timeoutCount) {
 			return stallReasons[stage]
 		}
 	}

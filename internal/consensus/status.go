@@ -174,5 +174,8 @@ func (n *Node) notifyRoleChange() {
 	}
 	if state.endsLeadership(previous) {
 		n.failReads(ErrNotLeader)
+		if n.isStageStalled(platform.StageState, followerStallTimeouts) {
+			n.reportStalledLeader(true)
+		}
 	}
 }

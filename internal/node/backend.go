@@ -23,9 +23,21 @@ func callReplica[T any](
 	return callStage(ctx, n, platform.StageState, stopCode, start)
 }
 
-// callStage runs start on stage and waits for its answer. If the replica stops first, the error has stopCode.
+// callStage runs start on stage and waits for its answer. If the replica stops or stalls first, the error has stopCode.
 func callStage[T any](
 	ctx context.Context, n *node, stage platform.StageID, stopCode reprisev1.ErrorCode,
+	start func(*replica.Replica, func(T, *reprisev1.Error)),
+) (T, error) {
+	stalled, isStalled := n.getStallSignal()
+	if isStalled {
+		return *new(T), reprisev1.NewError(notLeader, "node %v has lost its leadership: %s", n.config.Self, stallReason)
+	}
+	return awaitStage(ctx, n, stage, stopCode, stalled, start)
+}
+
+// awaitStage is callStage, which ends once stalled is closed. That may be nil.
+func awaitStage[T any](
+	ctx context.Context, n *node, stage platform.StageID, stopCode reprisev1.ErrorCode, stalled <-chan struct{},
 	start func(*replica.Replica, func(T, *reprisev1.Error)),
 ) (T, error) {
 	type answer struct {
@@ -47,6 +59,8 @@ func callStage[T any](
 			return zero, received.err
 		}
 		return received.value, nil
+	case <-stalled:
+		return zero, reprisev1.NewError(stopCode, "node %v lost its leadership during the request: %s", n.config.Self, stallReason)
 	case <-current.loop.Done():
 		return zero, reprisev1.NewError(stopCode, "node %v stopped its replica during the request", n.config.Self)
 	case <-ctx.Done():
@@ -64,9 +78,10 @@ func callHandler[Request, Response any](
 	})
 }
 
-// queryReplica is callReplica for a function that answers at once and cannot fail.
+// queryReplica is callReplica for a function that answers at once and cannot fail. It outlasts a stall, because its callers
+// take an error for a stopped replica.
 func queryReplica[T any](ctx context.Context, n *node, getAnswer func(*replica.Replica) T) (T, error) {
-	return callReplica(ctx, n, notLeader, func(r *replica.Replica, done replicaapi.Callback[T]) {
+	return awaitStage(ctx, n, platform.StageState, notLeader, nil, func(r *replica.Replica, done replicaapi.Callback[T]) {
 		done(getAnswer(r), nil)
 	})
 }

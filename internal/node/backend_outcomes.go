@@ -55,6 +55,7 @@ func (w *outcomeWatch) waitForChange(ctx context.Context, deadline time.Time) {
 	case <-w.shardMap.replaced:
 	case <-timer.C:
 	case <-w.instance.loop.Done():
+	case <-w.instance.stalls.getSignal():
 	case <-ctx.Done():
 	}
 }
@@ -144,11 +145,11 @@ func (s *outcomeStream) readOutcomeBatch(ctx context.Context, start outcomecurso
 		}
 		start = batch.end
 	}
-	return queryReplica(ctx, s.backend.node, func(r *replica.Replica) *outcomeBatch {
+	return callReplica(ctx, s.backend.node, notLeader, func(r *replica.Replica, done replicaapi.Callback[*outcomeBatch]) {
 		sequence, shardMap := outcomecursor.GetSequence(start.BlockCursor), r.GetShardMap()
 		s.backend.publishShardMap(shardMap)
 		isFinal := r.IsServing() && shardMap.IsRemoved(r.GetNodeID().Group) && sequence >= r.Outcomes.GetOutcomeCursor()
-		return &outcomeBatch{end: start, watermark: r.Outcomes.GetWatermark(sequence), isFinal: isFinal}
+		done(&outcomeBatch{end: start, watermark: r.Outcomes.GetWatermark(sequence), isFinal: isFinal}, nil)
 	})
 }
 

@@ -22,7 +22,7 @@ type blockSubscription struct {
 	encodedBlocks chan []byte
 	queuedBytes   atomic.Int64
 	// replicaDone is closed when the replica has stopped, which does not call EndSubscription.
-	replicaDone <-chan struct{}
+	replicaDone, stalled <-chan struct{}
 
 	// lastSequence precedes the first of encodedBlocks. It and hasEnded belong to the stream.
 	lastSequence uint64
@@ -34,7 +34,8 @@ func (b backend) subscribeBlocks(ctx context.Context) (subscription *blockSubscr
 	b.elections.waitForLeader(ctx)
 	s := &blockSubscription{ctx: ctx, encodedBlocks: make(chan []byte, maxSubscribedBlocks)}
 	s.lastSequence, err = callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done replicaapi.Callback[uint64]) {
-		s.replicaDone = b.instance.Load().loop.Done()
+		current := b.instance.Load()
+		s.replicaDone, s.stalled = current.loop.Done(), current.stalls.getSignal()
 		r.Outcomes.SubscribeBlocks(s, replicaapi.ConvertError(done))
 	})
 	return s, err
@@ -64,6 +65,7 @@ func (s *blockSubscription) waitForBlocks(sequence uint64, deadline time.Time) (
 		select {
 		case encodedBlock = <-s.encodedBlocks:
 		case <-s.replicaDone:
+		case <-s.stalled:
 		case <-timer.C:
 			return blocks
 		case <-s.ctx.Done():

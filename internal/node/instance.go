@@ -30,6 +30,7 @@ type instance struct {
 	// loop is the state stage, and leads to the others.
 	loop    *eventloop.Loop
 	replica *replica.Replica
+	stalls  *stallGate
 }
 
 func (n *node) runInstances(ctx context.Context) error {
@@ -102,14 +103,14 @@ func (n *node) runInstance(ctx context.Context) error {
 	})
 	defer workers.Close()
 
-	stages := n.connectStages(loop)
+	stages, stalls := n.connectStages(loop), newStallGate()
 	diskBytes, availableBytes := config.measureDiskSpace()
 	opened, err := replica.Open(replica.Config{
 		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: config.Topology.GetInitialGroupCount(),
 		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints), Fingerprints: fetcher.GetFingerprints(),
 		Archive: configured.archive, OpenStore: func(url string) (platform.ObjectStore, error) { return objectstore.Open(ctx, url) },
 		StoreShardMap: n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts, ListAddedGroups: n.listAddedGroups,
-		Stages: stages, Loop: loop, Network: loop, Logger: config.Logger,
+		Stages: stages, Loop: loop, Network: loop, Logger: config.Logger, ReportStalledLeader: stalls.setStalled,
 		Executor: workers, SchedulingExecutor: workers.BindTo(scheduling.Post),
 		Fetcher:    n.metrics.MeasureFetcher(fetcher),
 		FileSystem: n.metrics.MeasureFileSystem(delaySyncs(config.InjectedSyncDelay, disk.OS{})), Directory: config.DataDirectory,
@@ -134,7 +135,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	if diskBytes > 0 {
 		loop.Post(func() { opened.SetDiskSpace(diskBytes, availableBytes) })
 	}
-	running := &instance{loop, opened}
+	running := &instance{loop, opened, stalls}
 	watchers.Go(func() { n.followConfiguration(ctx, configured, fetcher, running) })
 	n.instance.Store(running)
 	err = loop.Run(ctx, func() {

@@ -50,6 +50,9 @@ func (n *node) readReport() *reprisev1.NodeReport {
 }
 
 func (b backend) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error) {
+	if _, isStalled := b.getStallSignal(); isStalled {
+		return b.newStatusWithoutReport(consensus.RoleWaiting, stallReason), nil
+	}
 	report, err := b.getReplicaReport(ctx)
 	if err == nil {
 		return replicaapi.NewNodeStatus(report), nil
@@ -57,6 +60,9 @@ func (b backend) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, erro
 	if ctx.Err() != nil {
 		return nil, err
 	}
-	role, reason := b.describeMissingReplica()
-	return &reprisev1.NodeStatus{Group: uint32(b.config.Self.Group), Slot: uint32(b.config.Self.Slot), Role: role.String(), Reason: reason}, nil
+	return b.newStatusWithoutReport(b.describeMissingReplica()), nil
+}
+
+func (n *node) newStatusWithoutReport(role consensus.Role, reason string) *reprisev1.NodeStatus {
+	return &reprisev1.NodeStatus{Group: uint32(n.config.Self.Group), Slot: uint32(n.config.Self.Slot), Role: role.String(), Reason: reason}
 }

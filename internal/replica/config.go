@@ -55,6 +55,8 @@ type Config struct {
 	FileSystem platform.FileSystem
 	Directory  string
 	Engine     kv.Engine
+	// ReportStalledLeader is that of consensus.Config.
+	ReportStalledLeader func(isStalled bool)
 	// MapFile, unless it is nil, lets the state stage read the cached rows of segments without a system call.
 	MapFile platform.FileMapper
 	// PaceSnapshot, unless nil, wraps the destination of each memory dump.

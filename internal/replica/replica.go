@@ -146,7 +146,8 @@ func (r *Replica) openConsensus() (err error) {
 			return r.awaitWriteBacklog(resume) && values.prepareEntry(index, data, resume)
 		},
 		ApplyEarly: r.applyEarly, MayApplyEarly: r.mayApplyEarly, ReportEarlyCommit: r.handleEarlyCommit,
-		VerifySnapshot: r.loader.verifySnapshot, HandleDamagedSegment: r.loader.rows.markIfCorrupt, HasValidState: r.hasValidState,
+		ReportStalledLeader: config.ReportStalledLeader,
+		VerifySnapshot:      r.loader.verifySnapshot, HandleDamagedSegment: r.loader.rows.markIfCorrupt, HasValidState: r.hasValidState,
 		SyncApplication:  func(done func(error)) { r.history.Sync(done) },
 		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes, DiskBytes: int64(config.DiskBytes),
 	})
