@@ -506,6 +506,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [`Retry-After` was ignored in oversized headers](retry-after-in-oversized-headers.md)
 - [A dry run made the first rollback fail](rollback-after-dry-run.md)
 - [One request, or one restart, exhausted the memory of all five nodes](rows-exceeded-memory.md)
+- [An entry loaded every row and value that it named](entry-load-budget.md)
+- [A stalled read of a row froze a node, or kept its callers](stalled-reads-of-rows.md)
 - [A migration skipped transactions whose deadline was extended](scan-and-extended-deadlines.md)
 - [A scanning waiter missed its message](scanning-waiter-misses-wake-up.md)
 - [A seal neither lasted nor caught its source](seal-lost-to-its-source.md)

@@ -24,8 +24,8 @@ may be cancelled. Refusing chunks while the outbox is full: two groups could blo
 Together with the other changes of version 4, `BenchmarkApply` with 30,000 suspended contracts took 11.4 to 14.7 µs per contract instead of
 10.7 to 12.1 on one group, and 17.3 to 19.8 instead of 17.0 to 18.3 on three (three alternating runs on a busy machine).
 
-**Still unbounded.** An entry loads each distinct stored value and decodes each record that its commands name. That is at most one copy of
-existing data (`TestKnownIssueEntryLoadsEveryDistinctValue`). An entry that version 3 has committed must keep its result, and so its size;
+**Left unbounded** until [the load budget](entry-load-budget.md): an entry loaded each distinct stored value and decoded each record that its commands named.
+That is at most one copy of existing data. An entry that version 3 has committed must keep its result, and so its size;
 docs/recovery.md has the steps.
 
 A fix for the values was considered and not attempted. The leader cannot split one step, which may name 10,000 values of 64 KiB. Deferring the

@@ -15,8 +15,7 @@ a log with 26,000 inputs of 60 kB.
 
 **Wrong guess.** The first three fixes were expected to suffice. With messages instead of cancellations, the leader still exceeded the limit in its prediction.
 
-**Still unbounded.** A chunk from another group loads every row that it answers (`TestKnownIssueChunkLoadsEveryRowThatItAnswers`). The home would have to
-defer answers, as the owner does. The entries of `ExtendDeadlines` and of migrations are bounded by counts; their memory was not measured.
+**Left unbounded** were a chunk from another group, which loaded every row that it answered, and `ExtendDeadlines`; see [the load budget](entry-load-budget.md).
 
 **Cost.** While `Apply` waits for the disk, the whole group waits. With 1,000 such rows and `GOMEMLIMIT=320MiB` on an overloaded machine, no other transaction
 committed for 15 s after the messages, and leadership moved twice. With 800 cancellations, that gap was 5.6 s. Each is one run.

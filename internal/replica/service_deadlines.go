@@ -9,14 +9,10 @@ import (
 
 // ExtendDeadlines logs changes, and passes the IDs among them that can no longer commit to done.
 func (s *TransactionService) ExtendDeadlines(changes []*enginepb.DeadlineChange, done func(endedIDs []string, err *request.Error)) {
-	err := s.leadership.checkServing()
-	for index := 0; err == nil && index < len(changes); index++ {
-		err = s.shardMap.checkHome(changes[index].TransactionId)
-	}
-	if err != nil {
-		done(nil, err)
-		return
-	}
+	proposeInParts(s, changes, s.proposeDeadlineChanges, done)
+}
+
+func (s *TransactionService) proposeDeadlineChanges(changes []*enginepb.DeadlineChange, done func([]string, *request.Error)) {
 	answer := holdAnswer(s.leadership, request.OutcomeUnknown, done)
 	s.leadership.leader.ExtendDeadlines(changes, func(isApplied bool) {
 		if !isApplied || !s.leadership.isServing() {

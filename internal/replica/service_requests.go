@@ -24,14 +24,10 @@ func queryConfirmedState[Result any](l *leadership, done func(Result, *request.E
 
 // ResolveRequests logs resolutions. done gets one element for each, which is nil unless it was refused.
 func (s *TransactionService) ResolveRequests(resolutions []*enginepb.FetchResolution, done func([]*request.Error, *request.Error)) {
-	err := s.leadership.checkServing()
-	for index := 0; err == nil && index < len(resolutions); index++ {
-		err = s.shardMap.checkHome(resolutions[index].TransactionId)
-	}
-	if err != nil {
-		done(nil, err)
-		return
-	}
+	proposeInParts(s, resolutions, s.proposeResolutions, done)
+}
+
+func (s *TransactionService) proposeResolutions(resolutions []*enginepb.FetchResolution, done func([]*request.Error, *request.Error)) {
 	answer := holdAnswer(s.leadership, request.OutcomeUnknown, done)
 	s.leadership.leader.ResolveRequests(resolutions, func(refusals []*request.Error) {
 		if refusals == nil {

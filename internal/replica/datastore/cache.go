@@ -12,6 +12,8 @@ const (
 	// maxSweepCount bounds the slots that one insertion or release examines. The cache therefore exceeds its limit if
 	// fewer than one in maxSweepCount of its items can be evicted.
 	maxSweepCount = 64
+	// A large value gets one such sweep for each sweepBytes, which are less than maxSweepCount of the smallest items.
+	sweepBytes = 1 << 10
 	// maxFreeCount bounds the obsolete slots that one insertion or write frees. Each creates at most one.
 	maxFreeCount = 8
 	// maxChunkCount limits the cache to 8 GiB, or to that many large values. Sealing a batch copies the list of chunks.
@@ -82,7 +84,9 @@ func (c *cache) findItem(address memory.HashedKey, found *item) bool {
 
 // addItem inserts an address that has no item, and sets added to the result.
 func (c *cache) addItem(address memory.HashedKey, value []byte, added *item) {
-	c.evictItems()
+	for range 1 + len(value)/sweepBytes {
+		c.evictItems()
+	}
 	c.items.Insert(address, value, added)
 	c.updateResidency(added)
 }
@@ -108,15 +112,19 @@ func (c *cache) setValue(cached *item, value []byte, mayOverwrite bool, obsolete
 	c.updateResidency(cached)
 }
 
-// pinItem prevents the eviction of an address until unpinItem, and reports whether its value is unknown.
-func (c *cache) pinItem(address memory.HashedKey) (isLoading bool) {
+// pinItem prevents the eviction of an address until unpinItem, and reports whether its value is unknown. valueBytes is zero
+// if it was pinned already.
+func (c *cache) pinItem(address memory.HashedKey) (valueBytes int, isLoading bool) {
 	var pinned item
 	if !c.findItem(address, &pinned) {
 		c.addItem(address, nil, &pinned)
 		pinned.Metadata.isLoading = newCheckedFlag(!c.isComplete.isSet())
 	}
+	if pinned.Metadata.pinCount == 0 {
+		valueBytes = len(pinned.Value)
+	}
 	pinned.Metadata.pinCount = newCheckedNumber(pinned.Metadata.pinCount.getNumber() + 1)
-	return pinned.Metadata.isLoading.isSet()
+	return valueBytes, pinned.Metadata.isLoading.isSet()
 }
 
 func (c *cache) unpinItem(address memory.HashedKey) {

@@ -16,7 +16,8 @@ import (
 
 var errDamagedItem = fmt.Errorf("%w: an unwritten value does not match its checksum", platform.ErrDamagedMemory)
 
-// readItems returns an Item for each distinct address, with a nil Value if it is absent.
+// readItems returns an Item for each distinct address, with a nil Value if it is absent. With ErrTooLarge, it returns those
+// within maxBytes.
 func readItems(database kv.Database, addresses [][]byte, maxBytes int) ([]Item, error) {
 	var buffer []byte
 	keys := make([][]byte, len(addresses))
@@ -34,7 +35,7 @@ func readItems(database kv.Database, addresses [][]byte, maxBytes int) ([]Item, 
 		}
 		maxBytes -= len(value)
 		if maxBytes < 0 {
-			return nil, ErrTooLarge
+			return items, ErrTooLarge
 		}
 		items = append(items, Item{key[keyPrefixBytes:], value})
 	}

@@ -3,15 +3,18 @@ package datastore
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// minLoadJobSize is the number of reads that justifies the wake-up of another thread.
-const minLoadJobSize = 32
+const (
+	// minLoadJobSize is the number of reads that justifies the wake-up of another thread.
+	minLoadJobSize = 32
+	// maxPinnedBytes bounds the values of one call of Pin.
+	maxPinnedBytes = 4 << 20
+)
 
 // ErrTooLarge is the result of RunWhenCached for values that exceed its limit.
 var ErrTooLarge = errors.New("the values exceed the size limit")
@@ -25,8 +28,11 @@ type Pin struct {
 	addresses []memory.HashedKey
 	// jobCount is the number of jobs that have not completed.
 	jobCount int
-	err      error
-	onLoaded func()
+	// cachedBytes is the size of the values that needed no read.
+	cachedBytes int
+	err         error
+	isTooLarge  bool
+	onLoaded    func()
 }
 
 // IsComplete reports whether all values are cached. No Pin is needed then, until the next write or Pin.
@@ -34,16 +40,27 @@ func (s *Store) IsComplete() bool { return s.cache.isComplete.isSet() }
 
 // Pin starts to load the values that a log entry needs, with parallel reads. Unless IsLoaded holds at once, it calls
 // onLoaded when that holds. A failed read sets Err. The addresses must not be modified afterwards.
+//
+// If the values exceed maxPinnedBytes, it loads only a part and pins none, because the entry will use only a part.
 func (s *Store) Pin(addresses [][]byte, onLoaded func()) *Pin {
+	return s.pinWithinLimit(addresses, maxPinnedBytes, onLoaded)
+}
+
+func (s *Store) pinWithinLimit(addresses [][]byte, maxBytes int, onLoaded func()) *Pin {
 	pin, missing := s.pinItems(addresses)
 	pin.onLoaded = func() {
 		s.err = cmp.Or(s.err, pin.err)
+		if pin.isTooLarge {
+			pin.Release()
+		}
 		onLoaded()
 	}
-	if s.checkReadable() == nil {
+	if pin.cachedBytes > maxBytes {
+		pin.Release()
+	} else if s.checkReadable() == nil {
 		queue, jobSize := platform.QueueLoad, max(minLoadJobSize, len(missing)/platform.LoadQueueCount+1)
 		for part := range slices.Chunk(missing, jobSize) {
-			pin.startJob(queue, part, math.MaxInt)
+			pin.startJob(queue, part, (maxBytes-pin.cachedBytes)/len(missing)*len(part))
 			queue++
 		}
 	}
@@ -60,6 +77,9 @@ func (s *Store) RunWhenCached(addresses [][]byte, maxBytes int, done func(error)
 	pin, missing := s.pinItems(addresses)
 	pin.onLoaded = func() {
 		s.recordPermanentError(pin.err)
+		if pin.isTooLarge {
+			pin.err = ErrTooLarge
+		}
 		done(cmp.Or(pin.err, s.checkReadable()))
 		pin.Release()
 	}
@@ -78,8 +98,10 @@ func (s *Store) pinItems(addresses [][]byte) (pin *Pin, missing [][]byte) {
 	for batch := range slices.Chunk(pin.addresses, prefetchBatchSize) {
 		s.cache.items.Prefetch(batch)
 		for _, address := range batch {
-			if isLoading := s.cache.pinItem(address); isLoading {
+			if valueBytes, isLoading := s.cache.pinItem(address); isLoading {
 				missing = append(missing, address.Bytes)
+			} else {
+				pin.cachedBytes += valueBytes
 			}
 		}
 	}
@@ -98,6 +120,9 @@ func (p *Pin) startJob(queue platform.Queue, addresses [][]byte, maxBytes int) {
 
 func (p *Pin) finishJob(items []Item, err error) {
 	s := p.store
+	if errors.Is(err, ErrTooLarge) {
+		p.isTooLarge, err = true, nil
+	}
 	p.jobCount, p.err = p.jobCount-1, cmp.Or(p.err, err)
 	s.endLoadJob()
 	if isReleased := p.addresses == nil; isReleased {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -60,7 +61,7 @@ func (s *Store) startShardPin(shards *keyspace.ShardSet) {
 			if s.shardPin != p {
 				return
 			}
-			p.stored = s.Pin(addresses, func() { p.onLoaded() })
+			p.stored = s.pinWithinLimit(addresses, math.MaxInt, func() { p.onLoaded() })
 			if p.isLoaded() {
 				p.onLoaded()
 			}

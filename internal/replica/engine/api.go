@@ -54,21 +54,24 @@ const BacklogTurnAllowance = 1 + tasks.Quantum
 
 // The constants of the roles.
 const (
-	PrefetchBatchSize  = tables.PrefetchBatchSize
-	PhaseServing       = core.PhaseServing
-	PhaseDraining      = core.PhaseDraining
-	PhaseSealed        = core.PhaseSealed
-	PhaseCommitted     = core.PhaseCommitted
-	CancelAccepted     = home.CancelAccepted
-	CancelNotOpen      = home.CancelNotOpen
-	CancelDisabled     = home.CancelDisabled
-	CancelProtected    = home.CancelProtected
-	CancelPending      = home.CancelPending
-	CancelJoined       = home.CancelJoined
-	CancelFrozen       = home.CancelFrozen
-	ResolutionAccepted = home.ResolutionAccepted
-	ResolutionNotOpen  = home.ResolutionNotOpen
-	ResolutionFrozen   = home.ResolutionFrozen
+	PrefetchBatchSize     = tables.PrefetchBatchSize
+	MaxFreeRecordBytes    = tables.MaxFreeRecordBytes
+	LoadLimit             = tables.DefaultLoadLimit
+	MaxPreviousValueBytes = accounts.MaxPreviousValueBytes
+	PhaseServing          = core.PhaseServing
+	PhaseDraining         = core.PhaseDraining
+	PhaseSealed           = core.PhaseSealed
+	PhaseCommitted        = core.PhaseCommitted
+	CancelAccepted        = home.CancelAccepted
+	CancelNotOpen         = home.CancelNotOpen
+	CancelDisabled        = home.CancelDisabled
+	CancelProtected       = home.CancelProtected
+	CancelPending         = home.CancelPending
+	CancelJoined          = home.CancelJoined
+	CancelFrozen          = home.CancelFrozen
+	ResolutionAccepted    = home.ResolutionAccepted
+	ResolutionNotOpen     = home.ResolutionNotOpen
+	ResolutionFrozen      = home.ResolutionFrozen
 )
 
 // ConsumedMessageID is [progress.ConsumedMessageID].

@@ -46,6 +46,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.prefetchDirectories(entry)
 	isApplicable := s.applyShardMap(entry)
 	if !isApplicable {
+		s.shared.Loads.EndEntry()
 		return &s.result
 	}
 
@@ -75,7 +76,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyPrefetched(s, entry.Messages, s.channel.PrefetchMatches, s.channel.AcceptClientMessage)
 	s.home.ApplyCancellations(entry.Cancellations, entry.CancellationSubjects)
 	s.home.ApplyTerminations(entry.Terminations, entry.TerminationSubjects)
-	applyEach(s, entry.Chunks, s.receiveChunk)
+	s.receiveChunks(entry.Chunks)
 	s.runBacklog(int(entry.BacklogAllowance))
 	applyEach(s, entry.FetchResolutions, s.home.ApplyResolution)
 	// The chunks may have ended a move, and no transaction is frozen before the end of the entry.
@@ -151,6 +152,7 @@ func (s *State) beginEntry() {
 }
 
 func (s *State) endEntry() {
+	s.shared.Loads.EndEntry()
 	s.home.EndEntry()
 	s.holds.EndEntry()
 	s.channel.EndEntry()
@@ -198,7 +200,7 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 	}
 	for _, id := range entry.AuditedIds {
 		if number, isOpen := s.home.FindTransactionNumber(id); isOpen {
-			t := s.home.FindTransaction(number)
+			t := s.home.PeekParticipation(number).Transaction // The cache would keep each of them.
 			buffer = tables.AppendWord(buffer, xxh3.HashSeed(t.Input, xxh3.HashString(t.Program))+t.StartDigest)
 		}
 	}
@@ -220,6 +222,7 @@ func (s *State) runBacklog(allowance int) {
 	commandBudget := s.shared.RenewBudget()
 	s.tasks.RunTasks(tasks.Backlog, allowance, s.runTurn)
 	s.shared.Budget = commandBudget
+	s.shared.Loads.RenewBudget()
 }
 
 // runControl lets the tasks precede the timers, whose timeouts would otherwise follow them in the next entry.

@@ -10,15 +10,51 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
-func (s *State) receiveChunk(chunk *enginepb.Chunk) {
-	if content := s.exchange.AcceptChunk(chunk); content != nil {
-		s.exchange.DecodeMessageBatches(content, nil, func(batch []*exchange.Message) { s.handleGroupMessages(int(chunk.Group), batch) })
+// A byte of a chunk from the inbox counts as deferredChunkWeight loaded ones, so an entry handles about twice as many as it can carry.
+const deferredChunkWeight = 8
+
+// receiveChunks gives the new chunks and the inbox a budget each, so that neither can starve the other.
+func (s *State) receiveChunks(chunks []*enginepb.Chunk) {
+	loads := &s.shared.Loads
+	loads.RenewBudget()
+	applyEach(s, chunks, func(chunk *enginepb.Chunk) {
+		switch content, source := s.exchange.AcceptChunk(chunk), int(chunk.Group); {
+		case content == nil:
+		case s.exchange.IsStreamDeferred(source):
+			s.exchange.DeferChunk(source, chunk.Sequence, content, 0)
+		default:
+			s.handleChunk(source, chunk.Sequence, content)
+		}
+	})
+	loads.RenewBudget()
+	for s.exchange.HasDeferredChunks() && loads.HasBudget() {
+		source, sequence, content := s.exchange.TakeDeferredChunk()
+		s.handleChunk(source, sequence, content)
+		s.finishCommand()
+		loads.Charge(deferredChunkWeight * len(content))
 	}
 }
 
-func (s *State) handleGroupMessages(source int, messages []*exchange.Message) {
+// handleChunk leaves the messages beyond the budget in the inbox.
+func (s *State) handleChunk(source int, sequence uint64, content []byte) {
+	handledCount, isComplete := 0, true
+	s.exchange.DecodeMessageBatches(content, nil, func(batch []*exchange.Message) {
+		if isComplete {
+			count := s.handleGroupMessages(source, batch)
+			handledCount, isComplete = handledCount+count, count == len(batch)
+		}
+	})
+	if !isComplete {
+		s.exchange.DeferChunk(source, sequence, content, handledCount)
+	}
+}
+
+func (s *State) handleGroupMessages(source int, messages []*exchange.Message) (handledCount int) {
 	s.prefetchGroupMessages(source, messages)
-	for _, message := range messages {
+	for index, message := range messages {
+		if !s.shared.Loads.HasBudget() {
+			return index
+		}
 		if s.recordViolation(s.checkGroupMessage(source, message)) || s.isObsoleteSubscription(source, message) {
 			continue
 		}
@@ -26,6 +62,7 @@ func (s *State) handleGroupMessages(source int, messages []*exchange.Message) {
 		s.drainLocalQueues()
 		s.releaseRecords()
 	}
+	return len(messages)
 }
 
 // handleGroupMessage passes message to its role. It never blocks the stream: a request that has to wait becomes a hold.
@@ -211,8 +248,7 @@ func (s *State) runTurn(turn tasks.Turn) (waiterCount int) {
 	case tasks.Outcome:
 		s.home.ContinueOutcome(subject)
 	case tasks.RemoteOutcome:
-		c := s.tasks.TakeContinuation(turn)
-		s.participant.HandleOutcome(int(c.Group), s.exchange.DecodeStoredMessage(c.Address))
+		s.participant.ContinueOutcome(s.tasks.TakeContinuation(turn))
 	case tasks.Prepare:
 		s.participant.ContinuePrepare(subject)
 	case tasks.Positions:

@@ -13,7 +13,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // maxEntryOutputBytes bounds what one entry of these tests adds to records, the outbox and the history together.
@@ -290,20 +289,4 @@ func TestLongSearchesKeepTheOrderOfReceiversAndMessages(t *testing.T) {
 			c.requireNoLeak()
 		}
 	}
-}
-
-func TestKnownIssueEntryLoadsEveryDistinctValue(t *testing.T) {
-	c := newOrderingCluster(t, 1)
-	c.completeWith()
-	var operations []*programpb.Operation
-	for key := range 600 {
-		operations = append(operations, repeatOperation(1, progress.OperationRead, c.storeLargeValue(key, 0))...)
-	}
-	c.startWithOperations("reader", operations...)
-	c.runRound()
-	var violation error
-	if byteCount := len(c.states[0].AppendAddresses(nil, c.logs[0][0])) * len(largeValue); byteCount > maxEntryOutputBytes {
-		violation = fmt.Errorf("one entry loads %d bytes, expected at most %d", byteCount, maxEntryOutputBytes)
-	}
-	testkit.ExpectFailure(t, violation)
 }

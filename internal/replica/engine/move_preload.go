@@ -33,13 +33,18 @@ func (s *State) preloadMovingRecords(count int) {
 			preload.transactions = append(preload.transactions, s.holds.ListShardTransactions(int(shard), 0, maxPreloadedCount-len(preload.transactions))...)
 		}
 	}
-	count = min(count, len(preload.transactions))
-	for batch := range slices.Chunk(preload.transactions[:count], tables.PrefetchBatchSize) {
+	// The entry's meter is replicated, so these loads get their own.
+	defer func(loads tables.LoadMeter) { s.shared.Loads = loads }(s.shared.Loads)
+	s.shared.Loads.BeginEntry()
+	for batch := range slices.Chunk(preload.transactions[:min(count, len(preload.transactions))], tables.PrefetchBatchSize) {
+		if !s.shared.Loads.HasBudget() {
+			return
+		}
+		preload.transactions = preload.transactions[len(batch):]
 		movedRows{s}.PrefetchTransactions(batch)
 		for _, transaction := range batch {
 			s.holds.FindParticipation(transaction)
 		}
 		s.releaseRecords()
 	}
-	preload.transactions = preload.transactions[count:]
 }

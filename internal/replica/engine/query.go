@@ -124,9 +124,9 @@ func (s *State) GetReceiptTimeLimit() int64 {
 // HasDueTimer reports whether an entry with the given time would use its ControlAllowance.
 func (s *State) HasDueTimer(entryTime int64) bool { return s.GetNextTimerTime() <= entryTime }
 
-// GetNextTimerTime is [timers.State.GetNextTimerTime], for which a control task counts as a due timer.
+// GetNextTimerTime is [timers.State.GetNextTimerTime], for which a control task or a deferred chunk counts as a due timer.
 func (s *State) GetNextTimerTime() int64 {
-	if s.tasks.HasTasks(tasks.Control) {
+	if s.tasks.HasTasks(tasks.Control) || s.exchange.HasDeferredChunks() {
 		return min(s.GetTime(), s.timers.GetNextTimerTime())
 	}
 	return s.timers.GetNextTimerTime()
@@ -137,6 +137,9 @@ func (s *State) GetMonotonicTimerDelay() int64 { return s.timers.GetMonotonicTim
 
 // GetStream is [exchange.State.GetStream].
 func (s *State) GetStream(group int) *enginepb.Stream { return s.exchange.GetStream(group) }
+
+// GetLastHandled is [exchange.State.GetLastHandled].
+func (s *State) GetLastHandled(group int) uint64 { return s.exchange.GetLastHandled(group) }
 
 // GetChunk is [exchange.State.GetChunk].
 func (s *State) GetChunk(group int, sequence uint64) []byte {
@@ -213,6 +216,7 @@ func (s *State) GetLargestBufferShare() channel.BufferShare { return s.channel.G
 
 // ScanMessages is [channel.State.ScanMessages].
 func (s *State) ScanMessages(firstSequence uint64, maxCount, maxBytes int) (slice channel.MessageSlice) {
+	s.registry.TrimCaches()
 	return s.channel.ScanMessages(firstSequence, maxCount, maxBytes)
 }
 
@@ -224,6 +228,7 @@ func (s *State) GetSourceBytes(address []byte) int { return s.channel.GetSourceB
 
 // HasMatchingWaiter is [channel.State.HasMatchingWaiter].
 func (s *State) HasMatchingWaiter(content *enginepb.MessageContent) bool {
+	s.registry.TrimCaches()
 	return s.channel.HasMatchingWaiter(content)
 }
 
@@ -234,7 +239,10 @@ func (s *State) ListSubscribedGroups(address []byte) (groups []int) {
 
 // PredictSelects is [channel.State.PredictSelects].
 func (s *State) PredictSelects(records, encodedSteps [][]byte, visit func(index int, predicted []byte)) {
-	s.channel.PredictSelects(records, encodedSteps, visit)
+	s.channel.PredictSelects(records, encodedSteps, func(index int, predicted []byte) {
+		visit(index, predicted)
+		s.registry.TrimCaches()
+	})
 }
 
 // PrefetchMatches is [channel.State.PrefetchMatches].
@@ -316,6 +324,7 @@ func (s *State) ListSentRequests(t *home.Transaction) (requests []*programpb.Sen
 
 // GetCancelStatus is [home.State.GetCancelStatus].
 func (s *State) GetCancelStatus(id string) (status home.CancelStatus, isOpen bool) {
+	s.registry.TrimCaches()
 	return s.home.GetCancelStatus(id)
 }
 
@@ -364,11 +373,13 @@ func (s *State) BeginScan() home.ScanCursor { return s.home.BeginScan() }
 
 // FindNextFollowUp is [home.State.FindNextFollowUp].
 func (s *State) FindNextFollowUp(firstNumber uint64) (t *home.Transaction, scanNumber uint64) {
+	s.registry.TrimCaches()
 	return s.home.FindNextFollowUp(firstNumber)
 }
 
 // ContinueScan is [home.State.ContinueScan].
 func (s *State) ContinueScan(cursor *home.ScanCursor, timerLimit int, visit func(*home.Transaction) bool) (isComplete bool) {
+	s.registry.TrimCaches()
 	return s.home.ContinueScan(cursor, timerLimit, visit)
 }
 

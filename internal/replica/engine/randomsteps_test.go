@@ -18,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
@@ -163,6 +164,10 @@ func (g stepGenerator) drawStartCheck(sequence uint64) *enginepb.StartCheck {
 // runRandomSteps applies random transactions. It calls finishRound after each round. In each group, every second entry
 // has a margin from a random round on, or none has.
 func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finishRound func(*cluster)) *cluster {
+	return runRandomStepsWithLimits(t, generator, workBudget, tables.DefaultLoadLimit, finishRound)
+}
+
+func runRandomStepsWithLimits(t *testing.T, generator stepGenerator, workBudget, loadLimit int, finishRound func(*cluster)) *cluster {
 	const roundCount = 40
 	c := newCluster(t, 1+generator.IntN(5))
 	c.checksInvariants = !generator.breaksRules
@@ -170,7 +175,7 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 	hashBitCount := []int{2, 64}[generator.IntN(2)]
 	for _, state := range c.states {
 		state.SetAddressHashBits(hashBitCount)
-		state.shared.WorkLimit = workBudget
+		state.shared.WorkLimit, state.shared.Loads.Limit = workBudget, loadLimit
 		marginRounds = append(marginRounds, generator.IntN(2*roundCount)-roundCount/2)
 	}
 	if workBudget == 1 {
@@ -294,5 +299,5 @@ func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
 
 func copyParameters(destination, source *State) {
 	destination.SetAddressHashBits(64 - int(source.shared.AddressHasher.Shift))
-	destination.shared.WorkLimit = source.shared.WorkLimit
+	destination.shared.WorkLimit, destination.shared.Loads.Limit = source.shared.WorkLimit, source.shared.Loads.Limit
 }

@@ -1,11 +1,9 @@
 package engine
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // measureResumedBytes runs c, and returns the largest size of the rows that one entry has resumed.
@@ -30,16 +28,25 @@ func TestWakeUpOfLargeRowsContinuesInLaterEntries(t *testing.T) {
 	}
 }
 
-func TestKnownIssueChunkLoadsEveryRowThatItAnswers(t *testing.T) {
+func TestChunkThatAnswersLargeRowsContinuesInLaterEntries(t *testing.T) {
 	c := newCluster(t, 2)
 	getAddress := func(index int) []byte { return keyspace.NewAddress(keyspace.Channel, "name", c.findKey(index, 1)) }
 	c.startLargeRows(getAddress)
 	for index := range largeRowCount {
 		c.sendMessage(getAddress(index), "", 0)
 	}
-	var violation error
 	if byteCount := c.measureResumedBytes(); byteCount > maxEntryOutputBytes {
-		violation = fmt.Errorf("one entry has resumed %d bytes of rows, expected at most %d", byteCount, maxEntryOutputBytes)
+		t.Errorf("one entry has resumed %d bytes of rows, expected at most %d", byteCount, maxEntryOutputBytes)
 	}
-	testkit.ExpectFailure(t, violation)
+}
+
+func TestMessagesForLargeRowsContinueInLaterEntries(t *testing.T) {
+	c, address := newCluster(t, 1), keyspace.NewAddress(keyspace.Channel, "name", "key")
+	c.startLargeRows(func(int) []byte { return address })
+	for range largeRowCount {
+		c.sendMessage(address, "", 0)
+	}
+	if byteCount := c.measureResumedBytes(); byteCount > maxEntryOutputBytes {
+		t.Errorf("one entry has resumed %d bytes of rows, expected at most %d", byteCount, maxEntryOutputBytes)
+	}
 }

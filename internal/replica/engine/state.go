@@ -76,7 +76,7 @@ func New(group, groupCount int) *State {
 	s := &State{accounts: &accounts.Table{}}
 	shared, registry := core.NewShared(group, groupCount, &s.result.Block), &s.registry
 	shared.FinishCommand, shared.ReleaseRecords, shared.PrefetchRecords = s.finishCommand, s.releaseRecords, s.prefetchRecords
-	s.shared = shared
+	s.shared, s.accounts.Loads = shared, &shared.Loads
 	registry.AddStored("accounts", s.accounts)
 	s.timers = timers.NewState(timers.Config{
 		Shared: shared, HandleTimer: s.handleTimer, RemoveMargin: s.removeTimerMargin, AddPrefetch: s.addTimerPrefetch,

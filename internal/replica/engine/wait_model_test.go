@@ -79,26 +79,42 @@ func TestRandomWaitsAgreeWithTheReferenceModel(t *testing.T) {
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			c := newModelCluster(t, seed)
-			// Under a backlog, a waiter blocks others until its deadline's timer fires. That delays answers, but the
-			// model has no delays.
-			hasBacklogs := seed%2 == 0
-			for range 150 {
-				c.addRandomEvent(hasBacklogs)
-				c.runTick(modelTick)
-			}
-			clear(c.isCutOff)
-			clear(c.holdsTimers[:])
-			for range 60 {
-				c.runTick(10 * modelTick)
-				c.runUntilIdle()
-			}
-			if len(c.outcomes) != len(c.bodies) {
-				t.Fatalf("%d of %d transactions have ended", len(c.outcomes), len(c.bodies))
-			}
-			c.requireNoLeak()
+			newModelCluster(t, seed).runRandomWaits(seed)
 		})
 	}
+}
+
+func TestRandomWaitsWithoutALoadBudgetAgreeWithTheReferenceModel(t *testing.T) {
+	for seed := range *modelSeedCount / 4 {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newModelCluster(t, seed)
+			for _, state := range c.states {
+				state.shared.Loads.Limit = minLoadLimit
+			}
+			c.runRandomWaits(seed)
+		})
+	}
+}
+
+func (c *modelCluster) runRandomWaits(seed int) {
+	// Under a backlog, a waiter blocks others until its deadline's timer fires. That delays answers, but the
+	// model has no delays.
+	hasBacklogs := seed%2 == 0
+	for range 150 {
+		c.addRandomEvent(hasBacklogs)
+		c.runTick(modelTick)
+	}
+	clear(c.isCutOff)
+	clear(c.holdsTimers[:])
+	for range 60 {
+		c.runTick(10 * modelTick)
+		c.runUntilIdle()
+	}
+	if len(c.outcomes) != len(c.bodies) {
+		c.Fatalf("%d of %d transactions have ended", len(c.outcomes), len(c.bodies))
+	}
+	c.requireNoLeak()
 }
 
 func newModelCluster(t *testing.T, seed int) *modelCluster {

@@ -167,7 +167,7 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 	})
 	d.collector = attestation.NewCollector(attestation.CollectorConfig{
 		Self: c.Self, Loop: d.stage, Logger: c.Logger, State: d.state, RequestReplay: d.requestReplay,
-		AttestationTimeout: d.status.AttestationTimeout, ReserveEntry: d.proposals.ReserveEntry,
+		AttestationTimeout: d.status.AttestationTimeout, ReserveEntry: d.proposals.ReserveEntry, AddRow: d.proposals.AddRow,
 		DescribeMember: func(slot int) attestation.Member { return d.status.Members[slot] },
 		ReserveEntryWithCallback: func(done func(isApplied bool)) *enginepb.Entry {
 			return d.proposals.ReserveEntryWithCallback(0, done)

@@ -248,6 +248,10 @@ func (e *valueExport) recordChanges(changes []engine.Change) {
 			e.changed[shard] = map[string][]byte{}
 		}
 		if _, exists := e.changed[shard][string(change.Address)]; !exists {
+			if change.LacksPreviousValue {
+				e.failExport(fmt.Sprintf("one log entry has replaced more than the limit of %d bytes of large values", engine.MaxPreviousValueBytes))
+				return
+			}
 			e.setValue(e.changed[shard], change.Address, copyPreviousValue(change))
 			e.changeCount++
 		}

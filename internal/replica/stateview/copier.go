@@ -89,7 +89,7 @@ func (c *Copier) updateSummary() {
 	for group := range s.Streams {
 		stream := state.GetStream(group)
 		s.Streams[group] = StreamPosition{
-			stream.LastSent, stream.LastAcknowledged, stream.LastReceived, int(stream.UnacknowledgedBytes),
+			stream.LastSent, stream.LastAcknowledged, stream.LastReceived, state.GetLastHandled(group), int(stream.UnacknowledgedBytes),
 		}
 	}
 }
@@ -167,8 +167,6 @@ func (c *Copier) CopyRunnable(numbers []uint64) (runnable []Transaction) {
 type Receiver struct {
 	Transaction
 	MessageIndex int
-	// RowBytes is GetByteCount of the complete copy.
-	RowBytes int
 }
 
 // PredictReceivers returns the suspended transactions that messages would resume if they were applied now, by an entry
@@ -176,9 +174,8 @@ type Receiver struct {
 func (c *Copier) PredictReceivers(messages []*enginepb.Message, backlogAllowance int) []Receiver {
 	receivers, budget, index := make([]Receiver, 0, len(messages)), maxCopiedBytes, 0
 	prediction := newPrediction(backlogAllowance, func(t Transaction) {
-		rowBytes := t.GetByteCount()
 		c.detachWithinBudget(&t, &budget)
-		receivers = append(receivers, Receiver{t, index, rowBytes})
+		receivers = append(receivers, Receiver{t, index})
 	})
 	c.state.ReadAheadReceivers(messages[min(len(messages), engine.PrefetchBatchSize):])
 	for index = range messages {

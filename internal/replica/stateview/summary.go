@@ -42,10 +42,10 @@ type Summary struct {
 	routes                             map[route]uint32
 }
 
-// StreamPosition has the fields of enginepb.Stream.
+// StreamPosition has the fields of enginepb.Stream, and engine.State.GetLastHandled.
 type StreamPosition struct {
-	LastSent, LastAcknowledged, LastReceived uint64
-	UnacknowledgedBytes                      int
+	LastSent, LastAcknowledged, LastReceived, LastHandled uint64
+	UnacknowledgedBytes                                   int
 }
 
 // Deployment is what running a program needs to know about its deployment.

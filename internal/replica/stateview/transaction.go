@@ -32,6 +32,8 @@ type Transaction struct {
 	Completion                                    []byte
 	Deployment, OperationCount, CancellationCount uint32
 	Status                                        Status
+	// RowBytes is about what a command on the transaction loads, also in a partial copy.
+	RowBytes int
 	// IsPartial is set in a copy without Input, Record and Completion.
 	IsPartial bool
 	// NeedsBacklogAllowance is engine.Prediction.NeedsBacklogAllowance if Record is predicted.

@@ -8,7 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
-// MaxDeadlineExtensions limits a call of ExtendDeadlines, because one entry decodes the records of all its transactions.
+// MaxDeadlineExtensions limits a call of ExtendDeadlines.
 const MaxDeadlineExtensions = 256
 
 // ParseDeadlineExtensions returns the commands for a request that subject makes at the time now.

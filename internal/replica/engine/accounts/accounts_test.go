@@ -96,7 +96,7 @@ func TestPreparedQueueFindsTheEarliestPrepare(t *testing.T) {
 // addAccountsInUse returns a counter with two prepares and a retained map entry.
 func addAccountsInUse(table *Table) (counter, mapEntry *Account) {
 	counter, mapEntry = table.GetAccount(testCounterAddress), table.GetAccount(testMapAddress)
-	counter.Amount, counter.Reserved, counter.PreparedCredit, mapEntry.Value = 100, 30, 5, []byte("value")
+	counter.Amount, counter.Reserved, counter.PreparedCredit, mapEntry.value = 100, 30, 5, []byte("value")
 	counter.AddPrepared(7, 0)
 	counter.AddPrepared(8, 80)
 	mapEntry.Retain()
@@ -114,7 +114,7 @@ func TestLoadedAccountsInUseNeedNoDataStore(t *testing.T) {
 	loaded.AttachData(nil)
 	testkit.RequireNoError(t, loaded.Load(bufio.NewReader(&dump)))
 	counter, mapEntry := loaded.GetAccount(testCounterAddress), loaded.GetAccount(testMapAddress)
-	if loaded.GetHash() != table.GetHash() || counter.Amount != 100 || string(mapEntry.Value) != "value" {
+	if loaded.GetHash() != table.GetHash() || counter.Amount != 100 || string(mapEntry.value) != "value" {
 		t.Errorf("the loaded accounts are %+v and %+v with the hash %x, expected %x",
 			counter, mapEntry, loaded.GetHash(), table.GetHash())
 	}
@@ -128,7 +128,7 @@ func TestUseOfDamagedAccountPanics(t *testing.T) {
 		"prepared credit": func(counter, _ *Account) { counter.PreparedCredit-- },
 		"prepare":         func(counter, _ *Account) { counter.prepared.items[0].timestamp++ },
 		"retain count":    func(_, mapEntry *Account) { mapEntry.retainCount++ },
-		"value":           func(_, mapEntry *Account) { mapEntry.Value[0]++ },
+		"value":           func(_, mapEntry *Account) { mapEntry.value[0]++ },
 	} {
 		t.Run(name, func(t *testing.T) {
 			table, _ := newTestAccountTable(t)

@@ -29,6 +29,8 @@ type Change struct {
 	PreviousAmount int64
 	// PreviousValue is the value of a map entry before the change.
 	Value, PreviousValue []byte
+	// LacksPreviousValue is set once the entry has replaced more than MaxPreviousValueBytes.
+	LacksPreviousValue bool
 	// WriterID is empty unless the write had no lock. Such changes arrive in any order, and may be repeated.
 	WriterID []byte
 }
@@ -132,7 +134,7 @@ func (t *Table) CompareTentative(expected *Table) error {
 // GetCount returns the number of accounts in use.
 func (t *Table) GetCount() int { return len(t.accounts) }
 
-// PeekAccount returns the account at address for reading. It may read the disk.
+// PeekAccount returns the amounts and the prepares at address for reading. It may read the disk.
 func (t *Table) PeekAccount(address []byte) *Account {
 	key := memory.HashKey(address)
 	if a := t.findAccount(key); a != nil {

@@ -24,6 +24,7 @@ const (
 	accountRetainCountTag    = 4*wire.TagStride + wire.VarintTag
 	accountTransactionTag    = 5*wire.TagStride + wire.VarintTag
 	accountTimestampTag      = 6*wire.TagStride + wire.VarintTag
+	accountIsUnloadedTag     = 7*wire.TagStride + wire.VarintTag
 )
 
 // GetHash implements memory.Container. The data store's hash covers the accounts that are not in use.
@@ -41,6 +42,7 @@ func (t *Table) FreezeContent() memory.View {
 		buffer = wire.AppendBytes(buffer, accountValueTag, a.encodeValue(t.currentBuffer[:0]))
 		buffer = wire.AppendNumber(buffer, accountPreparedCreditTag, uint64(a.PreparedCredit))
 		buffer = wire.AppendNumber(buffer, accountRetainCountTag, uint64(a.retainCount))
+		buffer = wire.AppendNumber(buffer, accountIsUnloadedTag, uint64(tables.EncodeFlag(1, a.isUnloaded)))
 		for _, item := range a.prepared.items {
 			if !item.isRemoved() {
 				a.verifyPrepared(&item)
@@ -68,6 +70,7 @@ func (t *Table) Load(reader *bufio.Reader) error {
 	for _, a := range t.accounts {
 		a.stored, a.checksum = a.accountValue, a.computeChecksum()
 		t.hash += a.checksum
+		t.retainedValueBytes += a.getLargeValueBytes()
 	}
 	return nil
 }
@@ -92,6 +95,8 @@ func (t *Table) decodeAccounts(encoded []byte) (isWellFormed bool) {
 			a.PreparedCredit = int64(reader.Number)
 		case reader.Tag == accountRetainCountTag:
 			a.retainCount = int64(reader.Number)
+		case reader.Tag == accountIsUnloadedTag:
+			a.isUnloaded = true
 		case reader.Tag == accountTransactionTag:
 			transaction = reader.Number
 		case reader.Tag == accountTimestampTag && int64(reader.Number) > lastTimestamp:
@@ -110,14 +115,14 @@ func ExportValue(e *core.Exporter, address, stored []byte) {
 	if kind := keyspace.GetKind(address); !isWellFormed || kind != keyspace.Counter && kind != keyspace.Map {
 		e.RecordError(fmt.Errorf("the %d stored bytes at address %q are neither a counter nor a map entry", len(stored), address))
 	}
-	if value.Amount != 0 || len(value.Value) > 0 {
-		row := &exportpb.Value{Address: bytes.Clone(address), Amount: value.Amount, Content: value.Value}
+	if value.Amount != 0 || len(value.value) > 0 {
+		row := &exportpb.Value{Address: bytes.Clone(address), Amount: value.Amount, Content: value.value}
 		core.AddRow(e, &e.Batch.Values, row, len(address)+len(stored))
 	}
 }
 
 // EncodeRow returns the stored form of row, which is valid until the next use of t.
 func (t *Table) EncodeRow(row *exportpb.Value) []byte {
-	value := accountValue{Amount: row.Amount, Value: row.Content}
+	value := accountValue{Amount: row.Amount, value: row.Content}
 	return value.encodeValue(t.currentBuffer[:0])
 }

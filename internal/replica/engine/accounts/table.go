@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
@@ -25,14 +26,20 @@ const (
 // Table holds the counters and map entries that are in use: those of the present entry, and those that are
 // retained or prepared. Apply reaches the data store only through it.
 //
-// Apply must not read the disk, so it may call GetAccount only for an address that
+// Apply must not read the disk, except as values.go describes, so it may call GetAccount only for an address that
 //   - the entry names, as defined by AppendAddresses, because the replica loads those before Apply;
 //   - has a reservation, because the data store keeps those in memory (HasReservations); or
 //   - is retained or prepared, because this table then has its value.
 //
 // The retained and prepared accounts are replicated state: they are in the state hash and in snapshots.
 type Table struct {
-	data cachedData
+	// Loads may be nil.
+	Loads *tables.LoadMeter
+	data  cachedData
+	// previousValueBytes is the size of the stored values that SetValue has replaced in this entry.
+	previousValueBytes int
+	// retainedValueBytes is the size of the large values of the accounts that are not in touched.
+	retainedValueBytes int
 	// byHash maps the hash of an address to a list of accounts, linked by nextWithHash.
 	byHash memory.PointerMap[Account]
 	// accounts lists all accounts. Its order must not affect a result.
@@ -53,6 +60,7 @@ type Account struct {
 	PreparedCredit int64
 	retainCount    int64
 	isTouched      bool
+	isUnloaded     bool
 	// checksum covers the account between entries. It is zero in the entry that has read it from the data store.
 	checksum     uint64
 	addressHash  uint64
@@ -70,8 +78,8 @@ type Account struct {
 // reserved, without trailing zeros.
 type accountValue struct {
 	Amount, Reserved int64
-	// Value is that of a map entry. Its bytes are immutable.
-	Value []byte
+	// value is that of a map entry. Its bytes are immutable.
+	value []byte
 }
 
 // HasReservations reports whether a stored value is that of a counter with a reserved amount.
@@ -86,7 +94,7 @@ func HasReservations(address, stored []byte) bool {
 // decodeAccountValue retains none of the memory of stored.
 func decodeAccountValue(address, stored []byte) (value accountValue, isWellFormed bool) {
 	if keyspace.GetKind(address) != keyspace.Counter {
-		return accountValue{Value: bytes.Clone(stored)}, true
+		return accountValue{value: bytes.Clone(stored)}, true
 	}
 	amount, amountLength := binary.Uvarint(stored)
 	reserved, reservedLength := binary.Uvarint(stored[max(amountLength, 0):])
@@ -111,7 +119,7 @@ func (v *accountValue) encodeValue(buffer []byte) []byte {
 	case v.Amount != 0:
 		return binary.AppendUvarint(buffer, uint64(v.Amount))
 	default:
-		return v.Value
+		return v.value
 	}
 }
 
@@ -128,7 +136,7 @@ func (a *Account) hasValidAmounts() bool {
 }
 
 func (a *Account) isModified() bool {
-	return a.Amount != a.stored.Amount || a.Reserved != a.stored.Reserved || !bytes.Equal(a.Value, a.stored.Value)
+	return a.Amount != a.stored.Amount || a.Reserved != a.stored.Reserved || !bytes.Equal(a.value, a.stored.value)
 }
 
 func (a *Account) getKey() memory.HashedKey {
@@ -144,8 +152,11 @@ func (a *Account) computeChecksum() uint64 {
 	binary.LittleEndian.PutUint64(buffer[24:], uint64(a.retainCount))
 	binary.LittleEndian.PutUint64(buffer[32:], a.prepared.hash)
 	seed := xxh3.Hash(buffer[:])
-	if len(a.Value) > 0 {
-		seed = xxh3.HashSeed(a.Value, seed)
+	if a.isUnloaded {
+		seed++
+	}
+	if len(a.value) > 0 {
+		seed = xxh3.HashSeed(a.value, seed)
 	}
 	return xxh3.HashSeed(a.Address, seed) | 1
 }
@@ -173,8 +184,9 @@ func (t *Table) GetAccount(address []byte) *Account {
 	a := t.findAccount(key)
 	if a == nil {
 		a = t.addAccount(key)
-		a.stored = t.readValue(key)
-		a.accountValue = a.stored
+		t.readAccount(a, key)
+	} else if !a.isTouched {
+		t.retainedValueBytes -= a.getLargeValueBytes()
 	}
 	if !a.isTouched {
 		// The checksum is replicated and cannot cover addressHash, which is therefore renewed.
@@ -247,7 +259,7 @@ func (t *Table) removeAccount(a *Account) {
 	t.accounts[a.listIndex], last.listIndex = last, a.listIndex
 	t.accounts[lastIndex], t.accounts = nil, t.accounts[:lastIndex]
 	if len(t.freeList) < MaxFreeAccounts {
-		a.Value, a.stored.Value, a.PreparedCredit, a.retainCount, a.checksum = nil, nil, 0, 0, 0
+		a.value, a.stored.value, a.PreparedCredit, a.retainCount, a.checksum, a.isUnloaded = nil, nil, 0, 0, 0, false
 		t.freeList = append(t.freeList, a)
 	}
 }
@@ -274,7 +286,7 @@ func (t *Table) EndEntry() {
 		}
 	}
 	clear(t.touched)
-	t.touched = t.touched[:0]
+	t.touched, t.previousValueBytes = t.touched[:0], 0
 }
 
 func (t *Table) writeAccount(a *Account) {
@@ -286,6 +298,7 @@ func (t *Table) writeAccount(a *Account) {
 	a.isTouched = false
 	t.hash -= a.checksum
 	if a.isInUse() {
+		t.retainValue(a)
 		a.checksum = a.computeChecksum()
 		t.hash += a.checksum
 	} else {

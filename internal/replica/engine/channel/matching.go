@@ -67,7 +67,7 @@ func (s *State) scheduleKeyTurn(addressHash uint64) {
 }
 
 // getVisitLimit returns the number of waiters for one turn of a wake-up. The first turn is part of its command, which covers
-// one waiter even without a budget.
+// one waiter even without a budget of items. Without one for loads, visitWaiters visits none.
 func (s *State) getVisitLimit() int {
 	if s.HasWork() {
 		return tasks.Quantum
@@ -79,7 +79,7 @@ func (s *State) getVisitLimit() int {
 func (s *State) ResumeKey(addressHash uint64) (visitCount int) {
 	visitLimit := s.getVisitLimit()
 	for hasAdvanced := true; hasAdvanced && s.hasDelayedMatches(addressHash); {
-		if visitCount >= visitLimit {
+		if visitCount >= visitLimit || !s.Loads.HasBudget() {
 			s.scheduleKeyTurn(addressHash)
 			break
 		}
@@ -114,7 +114,7 @@ func (s *State) StartSweep(addressHash uint64) {
 
 // ContinueSweep visits wake-ups and blocked waiters from cursor on. Their ranks come from one sequence.
 func (s *State) ContinueSweep(addressHash, cursor uint64) (visitCount int) {
-	for ; visitCount < tasks.Quantum; visitCount++ {
+	for ; visitCount < tasks.Quantum && s.Loads.HasBudget(); visitCount++ {
 		waking, hasWaking := s.wakingMessages.SeekKey(addressHash, cursor)
 		switch blocked, hasBlocked := s.blockedReceivers.SeekKey(addressHash, cursor); {
 		case hasBlocked && (!hasWaking || blocked.Position < waking.message):
@@ -385,6 +385,9 @@ func (s *State) visitWaiters(
 		// A waiter that came after a copy has already found it in the index.
 		if !exists || (m.isCopy() && item.Position > m.Number) {
 			break
+		}
+		if !s.Loads.HasBudget() {
+			visitLimit = visitCount
 		}
 		if visitCount == visitLimit {
 			return position, visitCount, wakeUpUnfinished

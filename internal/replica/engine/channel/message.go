@@ -34,6 +34,9 @@ func (m *StoredMessage) AppendCell(buffer []byte) []byte { return wire.Append(bu
 // DecodeCell lets a tables.RecordTable store the record.
 func (m *StoredMessage) DecodeCell(content []byte) { tables.DecodeMessage(content, m) }
 
+// GetRowBytes lets a tables.RecordTable store the record.
+func (m *StoredMessage) GetRowBytes() int { return m.Content.SizeVT() }
+
 // FindBodies locates the payload in a cell.
 func (*StoredMessage) FindBodies(content []byte) tables.Bodies {
 	const contentTag, payloadTag = 1*wire.TagStride + wire.BytesTag, 4*wire.TagStride + wire.BytesTag

@@ -20,6 +20,7 @@ const maxRenewalDelay = limits.DeduplicationMargin / 4
 func (s *State) renewReceipt(m *StoredMessage) (expiryTime int64) {
 	expiryTime = s.Root.Time + RecipientQueryInterval.Microseconds()
 	if !m.isCopy() {
+		s.ChargePayloadHash(len(m.Content.Payload))
 		digest, contentDigest := deduplication.HashMessageID(m.Content), deduplication.HashMessage(&enginepb.Message{Content: m.Content, Consumers: m.ConsumerCount})
 		s.History.AddReceipt(m.Content.Address, digest[:], contentDigest, expiryTime)
 	}

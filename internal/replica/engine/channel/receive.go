@@ -74,7 +74,7 @@ func (s *State) tryReceive(p *holds.Participation, h *holds.Hold, cases []progre
 func (s *State) RequestMessage(p *holds.Participation, h *holds.Hold, cases []progress.SelectCase) {
 	h.StartTime = s.GetTimerTime()
 	result := receiveIncomplete
-	if !s.hasScanningWaiter(cases) {
+	if !s.hasScanningWaiter(cases) && !s.mustDeferSearch(cases) {
 		result = s.tryReceive(p, h, cases)
 	}
 	if result == receiveGranted {
@@ -157,12 +157,16 @@ func (s *State) getAnswerSequence(p *holds.Participation, m *StoredMessage) uint
 	return exchange.EarlyPublication
 }
 
+// maxOwnedMessageBytes keeps the record of a transaction small that is granted thousands of messages.
+const maxOwnedMessageBytes = 1 << 10
+
 // holdMessage counts h as a consumer of m. If h is the only one, it takes the message over, and the caller's
-// updateMessageIndex deletes the record. A monotonic timer, a fence, a withdrawable grant and ConsumerCount need the record.
+// updateMessageIndex deletes the record. A monotonic timer, a fence, a withdrawable grant, ConsumerCount and a large
+// message need the record.
 func (s *State) holdMessage(h *holds.Hold, m *StoredMessage) {
 	m.RemainingCount, m.Modified = m.RemainingCount-1, true
 	if m.RemainingCount == 0 && m.HeldCount == 0 && !s.hasMonotonicTimer(m) && !s.tentativeGrants.HasKey(m.Number) &&
-		!h.IsWithdrawable() && m.ConsumerCount == 0 {
+		!h.IsWithdrawable() && m.ConsumerCount == 0 && m.GetRowBytes() <= maxOwnedMessageBytes {
 		h.Owned = holds.OwnedMessage{Content: m.Content, ExpiryTime: m.ExpiryTime, AcceptTime: m.AcceptTime, HasDefaultTTL: m.HasDefaultTtl}
 	} else {
 		m.HeldCount++
@@ -220,6 +224,25 @@ func (s *State) ReleaseHold(p *holds.Participation, h *holds.Hold, committed boo
 	if h.Position == 0 && !h.IsRejected {
 		s.releaseMessage(p, h, committed)
 	}
+}
+
+// LoadHeldMessages precedes the abort of p, and reports whether the budget covers the messages that this returns.
+// Otherwise it returns those that it has loaded, as a RELEASE would, so that a later entry can continue.
+func (s *State) LoadHeldMessages(p *holds.Participation) (isComplete bool) {
+	var loaded []*holds.Hold
+	for i := 0; i < len(p.Holds) && s.Loads.HasBudget(); i++ {
+		if h := p.Holds[i]; h.Message != 0 && h.Owned.Content == nil && !h.IsRejected {
+			s.messages.FindRecord(h.Message)
+			loaded = append(loaded, h)
+		}
+	}
+	if s.Loads.HasBudget() {
+		return true
+	}
+	for _, h := range loaded {
+		s.RemoveHold(p, h)
+	}
+	return false
 }
 
 // RemoveHold gives up h before the outcome of its transaction.
@@ -284,7 +307,7 @@ func (s *State) RejectMessage(p *holds.Participation, requestID uint32) {
 		h.IsRejected = true
 		s.releaseMessage(p, h, false)
 		if len(p.Holds)%holdPruningInterval == 0 {
-			s.releaseRejectedHolds(p, func(h *holds.Hold) bool { return s.messages.FindRecord(h.Message) == nil })
+			s.releaseRejectedHolds(p, func(h *holds.Hold) bool { return s.messages.PeekRecord(h.Message, nil) == nil })
 		}
 	}
 }

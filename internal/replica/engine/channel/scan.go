@@ -2,6 +2,7 @@ package channel
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
@@ -119,7 +120,7 @@ func (s *State) findMessage(
 			}
 		}
 		if seekCount >= allowance {
-			if x.isFollowing || (s.RemainingSeekCount <= 0 && pivot.rank > nextRank && s.isOwnRank(c, pivot.rank)) {
+			if x.isFollowing || (!s.HasSeeks(1) && pivot.rank > nextRank && s.isOwnRank(c, pivot.rank)) {
 				break
 			}
 			s.RemainingSeekCount--
@@ -194,6 +195,14 @@ func (s *State) hasScanningWaiter(cases []progress.SelectCase) bool {
 	return false
 }
 
+// mustDeferSearch reports whether the search of a new hold with cases could load a message beyond the entry's budget.
+func (s *State) mustDeferSearch(cases []progress.SelectCase) bool {
+	return !s.Loads.HasBudget() && slices.ContainsFunc(cases, func(c progress.SelectCase) bool {
+		_, exists := s.listed.getReceivable(c.Address).Seek(messageRow{key: s.GetCaseKey(&c), rank: uint64(c.AfterSequence) + 1})
+		return exists
+	})
+}
+
 // StartScan makes a waiting hold a scanning waiter.
 func (s *State) StartScan(p *holds.Participation, h *holds.Hold, cases []progress.SelectCase) {
 	h.ScanRanks, p.Record.Modified = make([]uint64, len(cases)), true
@@ -238,6 +247,9 @@ func (s *State) ContinueScans() (endedCount int) {
 	// Without seeks, a further turn in this entry would visit the following waiters again for nothing.
 	for exists = exists && s.RemainingSeekCount > 0; exists && endedCount < tasks.Quantum && s.TakeWork(1); {
 		p, h := s.holds.FindWaiter(holds.Waiter{Position: item.position, Transaction: item.transaction})
+		if p.Transaction != nil && s.holds.HasDeferredAnswer(p.GetReference()) {
+			break // The grants must not outrun their delivery, since one step or abort returns all that are undelivered.
+		}
 		cases := s.DecodeCases(&h.Request)
 		p.Record.Modified = true
 		if s.scans.isFollowing {

@@ -93,6 +93,7 @@ type Config struct {
 func NewState(config Config, registry *tables.Registry) *State {
 	s := &State{Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, holds: config.Holds}
 	s.waiters.hasher, s.listed.hasher = &s.AddressHasher, &s.AddressHasher
+	s.messages.Loads = &s.Loads
 	registry.AddCached("channel.messages", &s.messages)
 	registry.AddStored("channel.subscriptions", &s.subscriptions)
 	registry.AddStored("channel.subscribers", &s.subscribers)

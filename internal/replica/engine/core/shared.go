@@ -32,6 +32,7 @@ type Shared struct {
 	// WorkLimit is the size of each Budget. Only tests change it.
 	WorkLimit int
 	Budget
+	Loads          tables.LoadMeter
 	History        blockBuilder
 	Prefetches     memory.PrefetchQueue
 	PrefetchStream memory.PrefetchStream
@@ -55,6 +56,7 @@ type Shared struct {
 func NewShared(group, groupCount int, block *historypb.Block) *Shared {
 	s := &Shared{
 		Group: group, Root: &enginepb.Root{}, WorkLimit: DefaultWorkLimit, History: blockBuilder{block: block},
+		Loads: tables.LoadMeter{Limit: tables.DefaultLoadLimit},
 	}
 	s.SetShardMap(keyspace.NewInitialShardMap(groupCount))
 	return s
@@ -73,6 +75,7 @@ type Data interface {
 
 // BeginEntry renews the budgets and the history block.
 func (s *Shared) BeginEntry() {
+	s.Loads.BeginEntry()
 	s.RenewBudget()
 	s.History.beginBlock()
 }

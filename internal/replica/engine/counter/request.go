@@ -16,14 +16,19 @@ import (
 // RequestCommittedValue serves a reservation or an unlocked read. A transaction that is prepared on the
 // address may already be acknowledged as committed, so a read, or a reservation that would fail, first
 // waits for those transactions. undecided.go covers the transactions of this group.
+// A read that exceeds the entry's budget waits for a task.
 func (s *State) RequestCommittedValue(p *holds.Participation, h *holds.Hold) {
-	if !s.tryCommittedValue(p, h, s.Root.Clock) {
-		h.Position, h.BlockingTimestamp = s.TakeSequence(), s.Root.Clock
-		p.InsertHold(h)
-		s.AddWaiter(p, h)
-		if _, isBlocked := s.accounts.FindPrepared(h.Address, h.BlockingTimestamp, s.exchange.MayCommitBy); !isBlocked {
-			s.moveToUndecidedWaiters(p, h)
-		}
+	isDeferred := s.accounts.MustDeferLoad(h.Address)
+	if !isDeferred && s.tryCommittedValue(p, h, s.Root.Clock) {
+		return
+	}
+	h.Position, h.BlockingTimestamp = s.TakeSequence(), s.Root.Clock
+	p.InsertHold(h)
+	s.AddWaiter(p, h)
+	if isDeferred {
+		s.tasks.DeferContinuation(tasks.NewContinuation(tasks.BlockedWaiters, h.Address))
+	} else if _, isBlocked := s.accounts.FindPrepared(h.Address, h.BlockingTimestamp, s.exchange.MayCommitBy); !isBlocked {
+		s.moveToUndecidedWaiters(p, h)
 	}
 }
 
@@ -53,7 +58,7 @@ func (s *State) answerWithoutGrant(p *holds.Participation, h *holds.Hold) {
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INSUFFICIENT_FUNDS
 	} else {
 		a := s.accounts.GetAccount(h.Address)
-		choice.Number, choice.Value = a.Amount, a.Value
+		choice.Number, choice.Value = a.Amount, s.accounts.LoadValue(a)
 	}
 	s.RemoveWaiter(p, h)
 	p.DropHold(h)
@@ -77,6 +82,10 @@ func (s *State) resumeWaiterQueue(c tasks.Continuation, queue *tables.Set[holds.
 	addressHash := s.HashAddress(c.Address)
 	item, exists := queue.SeekKey(addressHash, 0)
 	for ; exists; item, exists = queue.SeekKey(addressHash, item.Position+1) {
+		if !s.MayLoad() {
+			s.tasks.DeferContinuation(c)
+			return false
+		}
 		p, h := s.holds.FindWaiter(item)
 		if !bytes.Equal(h.Address, c.Address) {
 			continue

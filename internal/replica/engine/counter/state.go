@@ -3,7 +3,8 @@
 //
 // Invariants:
 //   - The reserved amount of a counter is the sum of its granted reservations.
-//   - A request waits only for a transaction that was prepared on its address, or had finished, before it arrived.
+//   - A request waits only for a transaction that was prepared on its address, or had finished, before it arrived, or
+//     for a task that loads its value.
 //   - Each finished transaction of this group, and each lasting prepare, has a mark on every counter that it may add to.
 package counter
 

@@ -98,7 +98,8 @@ func (s *State) TrimOutbox(acknowledgment *enginepb.Acknowledgment) {
 }
 
 // AcceptChunk returns nil unless chunk is the next of its stream. It then advances the stream and the clock, and returns the
-// content for DecodeMessageBatches. The caller must handle every COMMIT of it in this entry, or defer it as a tasks.RemoteOutcome.
+// content for DecodeMessageBatches. The caller must handle every COMMIT of it in this entry, or defer it by DeferChunk or as a
+// tasks.RemoteOutcome.
 func (s *State) AcceptChunk(chunk *enginepb.Chunk) (content []byte) {
 	stream := s.Root.Streams[chunk.Group]
 	if chunk.Sequence != stream.LastReceived+1 {

@@ -29,6 +29,7 @@ type State struct {
 	outbox memory.Table
 	// fragments maps the chunkKey of an accepted chunk to its part of a message that is still incomplete.
 	fragments      memory.Table
+	inbox          inbox
 	barrierWaiters tables.Set[barrierWaiter]
 	// diversion.go describes these. divertedContents is keyed by sequence.
 	listed           tables.Set[core.Reference]
@@ -64,6 +65,9 @@ func NewState(config Config, registry *tables.Registry) *State {
 	s.outgoing = make([]outgoingChunk, s.GroupCount)
 	registry.AddStored("exchange.outbox", &s.outbox)
 	registry.AddStored("exchange.fragments", &s.fragments)
+	registry.AddStored("exchange.inboxContents", &s.inbox.contents)
+	registry.AddStored("exchange.inboxChunks", &s.inbox.chunks)
+	registry.AddStored("exchange.inboxTurns", &s.inbox.turns)
 	registry.AddStored("exchange.barrierWaiters", &s.barrierWaiters)
 	registry.AddStored("exchange.listed", &s.listed)
 	registry.AddStored("exchange.diverted", &s.diverted)

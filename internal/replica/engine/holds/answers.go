@@ -32,8 +32,9 @@ const (
 type answerQueue struct {
 	// messages maps a sequence to a group message whose choice has only the operation and the case index.
 	// values maps a value key to the rest of a choice.
-	messages, values tables.NumberMap
-	byHome           tables.Set[deferredAnswer]
+	messages tables.NumberMap
+	values   tables.RecordTable[answerValue, *answerValue]
+	byHome   tables.Set[deferredAnswer]
 	// The key of byTransaction is a reference, and that of byValue a value key.
 	byTransaction, byValue tables.Set[keyedAnswer]
 
@@ -72,9 +73,9 @@ func (q *answerQueue) storeValue(choice *programpb.Choice) uint64 {
 		Sender: choice.Sender,
 	})
 	for valueKey := xxh3.Hash(encoded) | 1; ; valueKey += 2 {
-		if stored, exists := q.values.Get(valueKey); !exists {
-			q.values.Put(valueKey, encoded)
-		} else if !bytes.Equal(stored, encoded) {
+		if stored := q.values.FindRecord(valueKey); stored == nil {
+			q.values.RecreateRecord(valueKey).encoded = encoded
+		} else if !bytes.Equal(stored.encoded, encoded) {
 			continue
 		}
 		if q.valueKeys == nil {
@@ -155,7 +156,7 @@ func (s *State) deliverAnswer(item deferredAnswer) (byteCount int) {
 	message := s.exchange.DecodeStoredMessage(encoded)
 	transaction := core.NewReference(home, message.Transaction)
 	if p := s.FindParticipation(transaction); p != nil {
-		value, _ := q.values.Get(valueKey)
+		value := q.values.FindRecord(valueKey).encoded
 		tables.DecodeMessage(value, message.Choice)
 		byteCount = len(value) + p.GetRecordBytes()
 		s.exchange.SendMessage(home, message)
@@ -165,7 +166,7 @@ func (s *State) deliverAnswer(item deferredAnswer) (byteCount int) {
 	q.byTransaction.Delete(keyedAnswer{key: transaction, sequence: sequence})
 	q.byValue.Delete(keyedAnswer{key: valueKey, sequence: sequence})
 	if !q.byValue.HasKey(valueKey) {
-		q.values.Delete(valueKey)
+		q.values.DeleteRecord(q.values.FindRecord(valueKey))
 		q.valueKeys = nil
 	}
 	return byteCount

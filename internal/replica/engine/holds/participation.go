@@ -130,6 +130,18 @@ func (p *Participation) GetRecordBytes() int {
 	return len(p.Transaction.Record)
 }
 
+// RowItemBytes is what GetRowBytes counts for the fixed fields of a hold, an effect or a pending operation.
+const RowItemBytes = 64
+
+// GetRowBytes returns about the size of the holds and effects.
+func (p *Participation) GetRowBytes() int {
+	byteCount := RowItemBytes*(len(p.Holds)+len(p.Effects)) + p.SumEffectBytes()
+	for _, h := range p.Holds {
+		byteCount += len(h.Address) + len(h.Cases) + len(h.Owned.Content.GetPayload())
+	}
+	return byteCount
+}
+
 // AllocateHold returns a zero hold, which is valid until the end of the command even if it is never inserted.
 func (p *Participation) AllocateHold() *Hold {
 	p.createdHoldCount++

@@ -62,9 +62,10 @@ type Config struct {
 func NewState(config Config, registry *tables.Registry) *State {
 	s := &State{Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, accounts: config.Accounts}
 	s.participations.FlushPrefetches = []func(*RemoteParticipation, *memory.PrefetchQueue){(*RemoteParticipation).AddCellPrefetch}
+	s.participations.Loads, s.answers.values.Loads = &s.Loads, &s.Loads
 	registry.AddCached("holds.participations", &s.participations)
 	registry.AddStored("holds.answers", &s.answers.messages)
-	registry.AddStored("holds.answerValues", &s.answers.values)
+	registry.AddCached("holds.answerValues", &s.answers.values)
 	registry.AddStored("holds.answersByHome", &s.answers.byHome)
 	registry.AddStored("holds.answersByTransaction", &s.answers.byTransaction)
 	registry.AddStored("holds.answersByValue", &s.answers.byValue)
@@ -74,14 +75,21 @@ func NewState(config Config, registry *tables.Registry) *State {
 // BeginEntry invalidates the records of the previous entry.
 func (s *State) BeginEntry() {
 	s.participations.ReuseRecords()
+	s.answers.values.ReuseRecords()
 	s.answers.valueKeys = nil
 }
 
 // EndCommand invalidates the participations of other groups' transactions.
-func (s *State) EndCommand() { s.participations.EndCommandAndReuse() }
+func (s *State) EndCommand() {
+	s.participations.EndCommandAndReuse()
+	s.answers.values.EndCommandAndReuse()
+}
 
 // EndEntry evicts idle records.
-func (s *State) EndEntry() { s.participations.EndEntry(s.Root.Time) }
+func (s *State) EndEntry() {
+	s.participations.EndEntry(s.Root.Time)
+	s.answers.values.EndEntry(s.Root.Time)
+}
 
 // GetParticipationCount counts the stored participations of other groups' transactions.
 func (s *State) GetParticipationCount() int { return s.participations.GetCount() }
@@ -148,6 +156,7 @@ func (s *State) EstimateShardSize(shard int) int { return s.participations.Estim
 
 // BuildIndexes passes the participations of other groups' transactions in a snapshot to prefetch, and later to add.
 func (s *State) BuildIndexes(prefetch func(*memory.PrefetchQueue, *Participation), add func(*Participation)) {
+	s.answers.values.BuildIndexes(tables.Indexer[*answerValue]{Add: func(*answerValue) {}})
 	s.participations.BuildIndexes(tables.Indexer[*RemoteParticipation]{
 		Prefetch: func(queue *memory.PrefetchQueue, p *RemoteParticipation) { prefetch(queue, &p.Participation) },
 		Add:      func(p *RemoteParticipation) { add(&p.Participation) },

@@ -286,10 +286,6 @@ func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation,
 		t.saveTimeout(pending)
 	}
 	s.removePending(t, pending)
-	if !t.Runnable {
-		// The row stays in memory until the end of the entry, so further wake-ups and timers wait for the next one.
-		s.UsedWork += s.GetByteWork(len(t.Input) + len(t.Record))
-	}
 	t.Runnable = true
 	t.UnconsumedAnswerCount++
 	s.reportRunnable(t)

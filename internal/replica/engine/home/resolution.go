@@ -233,6 +233,7 @@ func (s *State) ListUnresolvedRequests(first uint64) (page UnresolvedPage) {
 			page.NextNumber = number
 			break
 		}
+		s.transactions.TrimCache()
 		t := s.FindTransaction(number)
 		if t == nil {
 			continue // It has ended since the first page.

@@ -123,7 +123,7 @@ func NewState(config Config, registry *tables.Registry) *State {
 		Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, catalog: config.Catalog,
 		restoration: config.Restoration, holds: config.Holds, participant: config.Participant, report: config.Report,
 	}
-	s.transactions.HandleWrite = s.updateSummaries
+	s.transactions.HandleWrite, s.transactions.Loads = s.updateSummaries, &s.Loads
 	s.transactions.BeforeModify = func(number uint64) { s.BeforeModify(core.NewReference(s.Group, number)) }
 	s.transactions.FlushPrefetches = []func(*Transaction, *memory.PrefetchQueue){(*Transaction).prefetchCell, (*Transaction).prefetchMessages}
 	registry.AddCached("home.transactions", &s.transactions)

@@ -90,6 +90,15 @@ func (t *Transaction) IsCold() bool {
 	})
 }
 
+// GetRowBytes returns about the size of t, which each command on it loads.
+func (t *Transaction) GetRowBytes() int {
+	byteCount := len(t.Input) + len(t.Record) + len(t.Annotations) + len(t.FollowUp.GetInput()) + len(t.Ending.GetCompletion()) + t.local.GetRowBytes()
+	for _, pending := range t.Pending {
+		byteCount += len(pending.Body)
+	}
+	return byteCount + holds.RowItemBytes*(len(t.Pending)+len(t.SentRequests)+len(t.TopicCursors))
+}
+
 // MayReceive reports whether the program of t, or that of a later stage, can still receive a message.
 func (t *Transaction) MayReceive() bool {
 	return t.CanMigrate() || t.Phase == phaseFinished && t.Ending.HasContinuation

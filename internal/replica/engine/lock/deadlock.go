@@ -58,7 +58,7 @@ func (s *State) ScanRequests(cursor *peerpb.LockCursor, limit int, seed uint64) 
 
 // HasAppliedReleases reports whether the chunks that may release r have arrived from its home.
 func (s *State) HasAppliedReleases(r *peerpb.LockRequest) bool {
-	return r.ReleaseSequence == 0 || s.exchange.GetStream(int(r.Home)).LastReceived >= r.ReleaseSequence
+	return r.ReleaseSequence == 0 || s.exchange.GetLastHandled(int(r.Home)) >= r.ReleaseSequence
 }
 
 // ConfirmRequest reports whether the hold r is still granted, or the wait r is still blocked.

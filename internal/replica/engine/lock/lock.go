@@ -21,7 +21,7 @@ func (s *State) RequestLock(p *holds.Participation, h *holds.Hold) {
 	}
 	// It must not overtake those whose grants wait only for a turn either.
 	isDeferred := isHolder && h.Exclusive && hasWaiters && s.hasContinuation(h.Address) && p.SumGrants(h.Address).ExclusiveCount == 0
-	if (isHolder || !hasWaiters) && !isDeferred && s.tryLock(p, h) {
+	if (isHolder || !hasWaiters && !s.accounts.MustDeferLoad(h.Address)) && !isDeferred && s.tryLock(p, h) {
 		return
 	}
 	h.Position = s.TakeSequence()
@@ -153,7 +153,7 @@ func (s *State) tryLock(p *holds.Participation, h *holds.Hold) bool {
 		return false
 	}
 	choice := s.NewChoice()
-	choice.Value = s.accounts.GetAccount(h.Address).Value
+	choice.Value = s.accounts.LoadValue(s.accounts.GetAccount(h.Address))
 	s.holds.AnswerHold(p, h, choice, 0)
 	s.RemoveWaiter(p, h)
 	p.GrantHold(h, 0)
@@ -176,8 +176,8 @@ func (s *State) AddLockHold(p *holds.Participation, h *holds.Hold) {
 // serveLockWaiters grants the lock in queue order, up to the first waiter that has to go on waiting.
 // It ends the waits for which it is too late.
 //
-// One turn serves tasks.Quantum waiters, and pays for all but the first from the budget. The release times tell a later turn
-// for which waiters the lock was free before their timeout.
+// One turn serves tasks.Quantum waiters, and pays for all but the first from the budget. Without a budget for loads, it serves
+// none. The release times tell a later turn for which waiters the lock was free before their timeout.
 func (s *State) serveLockWaiters(c tasks.Continuation) (servedCount int, isComplete bool) {
 	var lock enginepb.LockState
 	s.locks.Read(c.Address, &lock)
@@ -187,6 +187,10 @@ func (s *State) serveLockWaiters(c tasks.Continuation) (servedCount int, isCompl
 	addressHash, hasBudget := s.HashAddress(c.Address), true
 	item, exists := s.waiters.SeekKey(addressHash, 0)
 	for ; exists; item, exists = s.waiters.SeekKey(addressHash, item.Position+1) {
+		hasBudget = s.MayLoad()
+		if !hasBudget {
+			break
+		}
 		p, h := s.holds.FindWaiter(item)
 		if !bytes.Equal(h.Address, c.Address) {
 			continue
@@ -197,7 +201,6 @@ func (s *State) serveLockWaiters(c tasks.Continuation) (servedCount int, isCompl
 		}
 		hasBudget = servedCount == 0 || servedCount < tasks.Quantum && s.TakeWork(1+s.GetByteWork(p.GetRecordBytes()))
 		if !hasBudget {
-			s.tasks.DeferContinuation(c)
 			break
 		}
 		if isTooLate {
@@ -214,6 +217,9 @@ func (s *State) serveLockWaiters(c tasks.Continuation) (servedCount int, isCompl
 		servedCount++
 		lock = enginepb.LockState{}
 		s.locks.Read(c.Address, &lock)
+	}
+	if !hasBudget {
+		s.tasks.DeferContinuation(c)
 	}
 	if lock.HoldCount == 0 && hasBudget {
 		s.locks.Delete(c.Address)

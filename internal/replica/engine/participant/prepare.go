@@ -151,7 +151,7 @@ func (s *State) HandleOutcome(source int, message *exchange.Message) {
 	if p != nil {
 		work = max(0, len(p.Holds)+len(p.Effects)-core.FreeOutcomeWork) + s.GetByteWork(p.SumEffectBytes())
 	}
-	if s.AwaitsPredecessor(transaction) || !s.TakeWork(work) {
+	if s.AwaitsPredecessor(transaction) || !s.prepareOutcome(p, message) || !s.TakeWork(work) {
 		c := tasks.NewContinuation(tasks.RemoteOutcome, message.EncodeStored())
 		c.Group = uint32(source)
 		s.tasks.DeferContinuation(c)
@@ -167,6 +167,22 @@ func (s *State) HandleOutcome(source int, message *exchange.Message) {
 		s.handleCommit(transaction, message)
 	} else {
 		s.handleAbort(transaction)
+	}
+}
+
+// prepareOutcome reports whether the budget covers what outcome loads apart from p, which may be nil. A commit consumes only
+// messages that fit a choice record, but an abort may return any number.
+func (s *State) prepareOutcome(p *holds.Participation, outcome *exchange.Message) bool {
+	return outcome.Kind == exchange.KindCommit || p == nil || s.channel.LoadHeldMessages(p)
+}
+
+// ContinueOutcome is the turn of a tasks.RemoteOutcome.
+func (s *State) ContinueOutcome(c tasks.Continuation) {
+	outcome := s.exchange.DecodeStoredMessage(c.Address)
+	if s.prepareOutcome(s.holds.ModifyParticipation(core.NewReference(int(c.Group), outcome.Transaction)), outcome) {
+		s.HandleOutcome(int(c.Group), outcome)
+	} else {
+		s.tasks.DeferContinuation(c)
 	}
 }
 

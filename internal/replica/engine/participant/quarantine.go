@@ -97,7 +97,7 @@ func (s *State) ReleaseQuarantinedKey(release *enginepb.QuarantineRelease) {
 	if a := s.accounts.GetAccount(release.Address); keyspace.GetKind(release.Address) == keyspace.Counter {
 		a.Amount += release.Amount - initialAmount
 	} else {
-		a.Value = bytes.Clone(release.Value)
+		s.accounts.SetValue(a, bytes.Clone(release.Value))
 	}
 }
 

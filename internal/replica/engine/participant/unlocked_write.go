@@ -40,18 +40,20 @@ func (s *State) awaitsEarlierWrites(p *holds.Participation, effects []progress.E
 
 // applyWrite stores the value of change in a, unless a has that of a later write.
 func (s *State) applyWrite(p *holds.Participation, a *accounts.Account, change accounts.Change) {
-	change.PreviousValue = a.Value
 	last, hasLast := s.findLastWrite(change.Address)
 	if hasLast {
 		// A read may have sampled this value without its position.
-		last.Value, last.PreviousValue = a.Value, a.Value
+		last.Value = s.accounts.LoadValue(a)
+		last.PreviousValue, change.PreviousValue = last.Value, last.Value
 		*s.changes = append(*s.changes, last)
 	}
-	*s.changes = append(*s.changes, change)
 	if hasLast && change.Compare(&last) < 0 {
+		*s.changes = append(*s.changes, change)
 		return
 	}
-	a.Value = change.Value
+	previous, hasPrevious := s.accounts.SetValue(a, change.Value)
+	change.PreviousValue, change.LacksPreviousValue = previous, !hasPrevious
+	*s.changes = append(*s.changes, change)
 	otherPreparedCount := a.GetPreparedCount()
 	if p.PrepareTimestamp != 0 {
 		otherPreparedCount--

@@ -31,7 +31,7 @@ const (
 	// A record that was decoded from more than MaxColdCellBytes is evicted only when it is idle. Each of many short
 	// commands could otherwise decode and encode it.
 	MaxColdCellBytes = 16 << 10
-	// maxDecodedBytes bounds the cells of the records that stay decoded after an entry, however recently they were used.
+	// maxDecodedBytes bounds the records that stay decoded after an entry, however recently they were used.
 	maxDecodedBytes = 32 << 20
 )
 
@@ -47,6 +47,8 @@ type RecordHeader struct {
 	// isCached, isTouched and isUnflushed tell whether the record is in those containers of its table.
 	isCached, isTouched, isUnflushed bool
 	LastUseTime                      uint32
+	// decodedBytes is the record's part of RecordTable.decodedBytes.
+	decodedBytes uint32
 }
 
 func (h *RecordHeader) getHeader() *RecordHeader { return h }
@@ -69,6 +71,8 @@ type decodedRecord[T any] interface {
 	AppendShards(shards []int) []int
 	// IsCold reports whether the record will probably not be used in the next few entries.
 	IsCold() bool
+	// GetRowBytes returns about the size of the record. It must depend only on what AppendCell writes.
+	GetRowBytes() int
 }
 
 // RecordTable keeps each record in one cell, and the records in use also decoded. A transaction passes through several
@@ -83,8 +87,10 @@ type RecordTable[T any, P decodedRecord[T]] struct {
 	shardBuffer []int
 	// Cached has the decoded records, including those that the present command has deleted.
 	Cached memory.PointerMap[T]
-	// decodedBytes is the size of their cells.
+	// decodedBytes is their size when each was last written or counted by Loads.
 	decodedBytes int
+	// Loads counts each result of FindRecord and ModifyRecord. Apply must call those alike on all replicas.
+	Loads *LoadMeter
 	// HandleWrite, unless it is nil, is called when a cell is written or deleted.
 	HandleWrite func(P)
 	// BeforeModify, unless it is nil, precedes each ModifyRecord. It may call that itself.
@@ -142,6 +148,21 @@ func (t *RecordTable[T, P]) RecreateRecord(number uint64) P {
 
 // FindRecord returns the record for reading, or nil.
 func (t *RecordTable[T, P]) FindRecord(number uint64) P {
+	record := t.findOrDecodeRecord(number)
+	if record != nil && t.Loads.awaitsRecord(number) {
+		if byteCount := record.GetRowBytes(); t.Loads.chargeRecord(number, byteCount) {
+			t.setDecodedBytes(castToHeader(record), byteCount)
+		}
+	}
+	return record
+}
+
+func (t *RecordTable[T, P]) setDecodedBytes(header *RecordHeader, byteCount int) {
+	t.decodedBytes += byteCount - int(header.decodedBytes)
+	header.decodedBytes = uint32(byteCount)
+}
+
+func (t *RecordTable[T, P]) findOrDecodeRecord(number uint64) P {
 	if record := P(t.Cached.Get(number)); record != nil {
 		if header := castToHeader(record); header.Deleted {
 			return nil
@@ -157,7 +178,7 @@ func (t *RecordTable[T, P]) FindRecord(number uint64) P {
 	record := t.CreateRecord(number)
 	header := castToHeader(record)
 	header.cell, header.Modified = cell, false
-	t.decodedBytes += cell.GetSize()
+	t.setDecodedBytes(header, cell.GetSize())
 	// Parts of the record may outlive its cell.
 	if !cell.IsCopy() {
 		content = t.copies.Clone(content)
@@ -224,13 +245,13 @@ func (t *RecordTable[T, P]) DeleteRecord(record P) {
 func (t *RecordTable[T, P]) releaseRecord(record P) {
 	header := castToHeader(record)
 	header.isCached = false
-	if header.cell.GetSize() > MaxColdCellBytes {
+	if header.decodedBytes > MaxColdCellBytes {
 		t.releasedLarge = append(t.releasedLarge, record)
 	} else {
 		t.released = append(t.released, record)
 	}
 	t.Cached.Delete(header.Number)
-	t.decodedBytes -= header.cell.GetSize()
+	t.setDecodedBytes(header, 0)
 }
 
 func (t *RecordTable[T, P]) writeRecord(record P) {
@@ -254,9 +275,8 @@ func (t *RecordTable[T, P]) writeRecord(record P) {
 		header.shards = t.copies.Clone(encoded)
 	}
 	t.buffer = record.AppendCell(t.buffer)
-	t.decodedBytes -= header.cell.GetSize()
 	header.cell, header.Modified = t.Cells.Put(header.Number, header.cell, t.buffer), false
-	t.decodedBytes += header.cell.GetSize()
+	t.setDecodedBytes(header, header.cell.GetSize())
 }
 
 // A cell begins with a byte string that has shardBytes for each shard of its record, in ascending order.

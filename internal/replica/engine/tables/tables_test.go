@@ -25,6 +25,8 @@ func (r *bytesRecord) DecodeCell(content []byte) { r.content = content }
 
 func (r *bytesRecord) AppendCell(buffer []byte) []byte { return append(buffer, r.content...) }
 
+func (r *bytesRecord) GetRowBytes() int { return len(r.content) }
+
 func (r *bytesRecord) IsCold() bool { return len(r.content)%2 == 0 }
 
 func (r *bytesRecord) AppendShards(shards []int) []int {

@@ -18,8 +18,11 @@
 //
 // The commands and each class have a budget per entry: 2,048 holds, effects or waiters, about 131,000 index seeks, and 4
 // MiB of answers above 256 bytes. Beyond that a grant holds at once, and its answer is deferred, also while the outbox to
-// its group has 8 MiB. The stored values and the records that an entry's commands name are each loaded once, outside these
-// budgets. The leader puts at most 64 cancellations into an entry.
+// its group has 8 MiB.
+//
+// Each phase may also load 8 MiB of large records and values; see tables.LoadMeter. Beyond that, reads, locks, searches, wake-ups and
+// outcomes become tasks, and the messages of other groups wait in the inbox of package exchange. The other commands each load one
+// transaction, so the leader seals an entry once theirs have 8 MiB, or at 64 cancellations.
 package tasks
 
 import (
@@ -194,7 +197,9 @@ func (q *Queue) RunTasks(class Class, allowance int, runTurn func(Turn) (waiterC
 		}
 		task := Task{Kind(first.kindAndArgument >> fieldShift), first.subject, first.kindAndArgument % (1 << fieldShift)}
 		q.updateRows(tables.Delete, task, first.position)
+		q.shared.BeginTurn()
 		allowance -= 1 + runTurn(Turn{task, first.position})
+		q.shared.EndTurn()
 		q.shared.FinishCommand()
 	}
 }

@@ -111,7 +111,7 @@ func (s *State) FireArchivalTimers(cutTime int64) {
 	if s.GetFirstArchivalTime() >= cutTime {
 		return
 	}
-	s.UsedWork = 0
+	s.RenewWork()
 	for firedCount := 0; firedCount < maxArchivalCount && s.HasWork(); firedCount++ {
 		timer, logTime := s.findFirstTimer(queueArchival)
 		if logTime >= cutTime {
@@ -123,7 +123,8 @@ func (s *State) FireArchivalTimers(cutTime int64) {
 
 // FireTimers fires up to allowance due timers, within the budget. deferredDeadlines is that of the enginepb.Entry.
 func (s *State) FireTimers(allowance int, deferredDeadlines []uint64) {
-	s.UsedWork, s.deferred = 0, deferredDeadlines
+	s.RenewWork()
+	s.deferred = deferredDeadlines
 	defer func() { s.deferred = nil }()
 	for ; allowance > 0 && s.HasWork() && s.GetMonotonicTimerDelay() <= 0; allowance-- {
 		s.fireMonotonicTimer()
@@ -164,7 +165,7 @@ func (s *State) fireRecentDeadlines(allowance int) (firedCount int) {
 	if oldest, exists := s.seekDeadlineTimer(0); !exists || oldest.GetTime() >= minTime {
 		return 0
 	}
-	for ; firedCount < allowance && s.UsedWork < s.WorkLimit/recentDeadlineDivisor; firedCount++ {
+	for ; firedCount < allowance && s.UsedWork < s.WorkLimit/recentDeadlineDivisor && s.Loads.HasSearchBudget(); firedCount++ {
 		timer, exists := s.seekDeadlineTimer(minTime)
 		if !exists || timer.GetTime() > s.GetTimerTime() {
 			break

@@ -15,6 +15,7 @@ func (f *Scheduler) proposeClaim(job *Job) {
 	claim.Transaction, claim.Operation, claim.Claimant = job.Transaction.Number, job.Operation, f.ensureLedger().claimant
 	entry := f.Proposals.ReserveEntry(0)
 	entry.FetchClaims = append(entry.FetchClaims, claim)
+	f.Proposals.AddRow(job.Transaction.Number, job.Transaction.RowBytes)
 }
 
 // startClaimedFetches handles the claims of an applied entry. claimed lists those that Apply has granted, in order.

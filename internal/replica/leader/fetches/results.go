@@ -114,6 +114,7 @@ func (f *Scheduler) proposeResult(job *Job, status programpb.ChoiceStatus, resul
 	reply := f.newReplies.New()
 	reply.Transaction, reply.Choice = job.Transaction.Number, choice
 	entry.FetchReplies = append(entry.FetchReplies, reply)
+	f.Proposals.AddRow(job.Transaction.Number, job.Transaction.RowBytes)
 	if job.predicted != nil && !job.predicted.IsPartial && !engine.IsUnusableReply(choice) {
 		f.predictReply(job, choice)
 	}

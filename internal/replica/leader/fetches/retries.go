@@ -164,6 +164,7 @@ func (f *Scheduler) proposeUpdate(job *Job, update *enginepb.FetchUpdate, requeu
 		}
 	})
 	entry.FetchUpdates = append(entry.FetchUpdates, update)
+	f.Proposals.AddRow(job.Transaction.Number, job.Transaction.RowBytes)
 }
 
 func getKeyRetention(endpoint *platform.Endpoint) time.Duration {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/pacer"
 )
@@ -14,8 +15,8 @@ import (
 const (
 	// EntryTargetBytes is the size at which an entry is sealed. One command can add about 1 MiB more.
 	EntryTargetBytes = 192 << 10
-	// maxEntryRowBytes is the size of the rows at which an entry is sealed, since Apply keeps all its rows in memory.
-	maxEntryRowBytes = 8 << 20
+	// maxEntryRowBytes is the size of the rows at which an entry is sealed, since Apply cannot defer a command of the leader.
+	maxEntryRowBytes = engine.LoadLimit
 	// CommandOverheadBytes is charged for each command, which bounds their number in an entry.
 	CommandOverheadBytes = 64
 	MaxUnappliedEntries  = 12
@@ -53,9 +54,11 @@ type Queue struct {
 type proposal struct {
 	entry                   enginepb.Entry
 	byteCount, commandCount int
-	rowBytes                int
-	callbacks               []func(isApplied bool)
-	proposeTime             time.Duration
+	// rowBytes is the size of the rows that the commands load. largeRows has the transactions of AddRow.
+	rowBytes    int
+	largeRows   map[uint64]bool
+	callbacks   []func(isApplied bool)
+	proposeTime time.Duration
 }
 
 // NewQueue returns a Queue that spaces its entries by batchInterval under load.
@@ -79,6 +82,18 @@ func (q *Queue) ReserveEntry(byteCount int) *enginepb.Entry {
 
 // AddRowBytes takes the size of the rows that the last command will load.
 func (q *Queue) AddRowBytes(byteCount int) { q.open.rowBytes += byteCount }
+
+// AddRow is AddRowBytes for the transaction with the given number, which counts once per entry, and only if it is large.
+func (q *Queue) AddRow(transaction uint64, rowBytes int) {
+	if rowBytes <= engine.MaxFreeRecordBytes || q.open.largeRows[transaction] {
+		return
+	}
+	if q.open.largeRows == nil {
+		q.open.largeRows = map[uint64]bool{}
+	}
+	q.open.largeRows[transaction] = true
+	q.AddRowBytes(rowBytes)
+}
 
 // ReserveEntryWithCallback is ReserveEntry. done gets true once the entry is applied, or false if the term ends first.
 func (q *Queue) ReserveEntryWithCallback(byteCount int, done func(isApplied bool)) *enginepb.Entry {

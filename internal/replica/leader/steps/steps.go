@@ -79,6 +79,7 @@ type Run struct {
 	transaction uint64
 	deployment  uint32
 	recordHash  uint64
+	rowBytes    int
 	// predecessorHash is the recordHash of the run that this one replaced in predictSuccessor, or zero.
 	predecessorHash uint64
 	// isConfirmed is set once the choices of the record are applied or queued for the log.
@@ -232,7 +233,7 @@ func (s *Runner) executeStep(t *stateview.Transaction, class taskqueue.Class, is
 	task, program := t.NewTask(), t.Program
 	run := s.newRuns.New()
 	run.transaction, run.deployment, run.isConfirmed = t.Number, t.Deployment, isConfirmed
-	run.class, run.recordHash = class, engine.HashTask(task)
+	run.class, run.recordHash, run.rowBytes = class, engine.HashTask(task), t.RowBytes
 	run.step.InputHash = t.HashInput()
 	run.isLatest, run.needsBacklogAllowance = true, t.NeedsBacklogAllowance
 	if replaced := s.runs.Put(flatmap.HashNumber(t.Number), t.Number, run); replaced != nil {
@@ -324,6 +325,7 @@ func (s *Runner) proposeIfReady(run *Run) {
 	}
 	entry := s.Proposals.ReserveEntry(len(run.step.Progress))
 	entry.Steps = append(entry.Steps, &run.step)
+	s.Proposals.AddRow(run.transaction, run.rowBytes)
 	if run.needsBacklogAllowance {
 		entry.BacklogAllowance = max(entry.BacklogAllowance, turnAllowance) + 1
 	}

@@ -178,10 +178,10 @@ func (m *Manager) FlushStreams() {
 }
 
 func (m *Manager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
-	s, lastReceived := m.streams[group], m.streams[group].confirmed.LastReceived
-	s.lastReported, s.reportTime = lastReceived, m.Loop.Now()
+	s, lastHandled := m.streams[group], m.streams[group].confirmed.LastHandled
+	s.lastReported, s.reportTime = lastHandled, m.Loop.Now()
 	frame := &peerpb.Frame{
-		Chunks: chunks, AcknowledgedSequence: lastReceived,
+		Chunks: chunks, AcknowledgedSequence: lastHandled,
 		BackupEpoch: m.State.BackupEpoch, Transmission: s.transmission, FreeBytes: new(int64(m.GetFreeBytes())),
 		QueueDelay: new(uint64(m.Chunks.getQueueDelay(group, s.reportTime).Microseconds())),
 	}
@@ -208,7 +208,7 @@ func (m *Manager) HandleTick(now time.Duration) {
 		if s.lastAcknowledged >= s.markSequence {
 			s.markSequence, s.markTime = position.LastSent, now
 		}
-		if s.lastReported < s.confirmed.LastReceived && now-s.reportTime >= acknowledgmentDelay {
+		if s.lastReported < s.confirmed.LastHandled && now-s.reportTime >= acknowledgmentDelay {
 			m.sendFrame(group)
 		}
 		if s.lastAcknowledged >= position.LastSent || m.State.ShardMap.IsRemoved(group) {
