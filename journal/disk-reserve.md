@@ -8,8 +8,8 @@ and `Cancel`, `Terminate` and deadlines could free nothing, also after a restart
 **Cause.** The limits of the state refused only starts. Nothing measured the history, the data, the log or the free space.
 
 **Fix.** One measured quantity covers all sources: each node reports its free space five times a second, and the leader takes that of the best majority.
-A fuller minority refuses nothing, and fails as before. The reserve is the size of the state plus a margin, because an ending transaction is copied to the
-history before a snapshot frees its row.
+A fuller minority refuses nothing, and fails as before. The reserve has 1.5 times the state, because an ending transaction is copied to the
+history before a snapshot frees its row. It also has a copy of the counters and maps, and a margin.
 
 | Margins above the reserve | Effect |
 |---|---|
@@ -28,10 +28,13 @@ Log segments have at most 1/64 of the file system.
   Each entry with wake-ups in flight now needs 16 MiB.
 - A job with large stages ran down to the reserve, and so stopped the proofs of all contracts. It now stops where starts do.
 - A buffer could have 1 GiB on any disk, so on a small one it refused all starts before any sender. It now has at most a quarter of the state's limit on disk.
+- With the state counted once, 4,000 simultaneous deadlines needed 1.2 times its size, and two nodes ran out of space for a moment.
+- The counters and maps were left out. A job that wrote map entries then filled the disks twice over: the write-back cache hid its changes, and Pebble's compaction
+  copied them while the snapshot linked the old files.
 - A ballast file was not built. It would occupy its space on every node of every local cluster.
 
-**Cost.** A disk must have the size of the state free, plus two margins, for starts to be admitted. A follower that lags, and the archive, need a snapshot sooner on a disk that is nearly full.
+**Cost.** A disk must have the reserve and one more margin free for starts to be admitted. A follower that lags, and the archive, need a snapshot sooner on a disk that is nearly full.
 
-**Limits.** A foreign process can still take the reserve. If the history fills the disks, the group admits starts again only as `retention` passes.
+**Limits.** A foreign process can still take the reserve. If the history fills the disks, the group admits starts again only as `retention` passes. If the counters and maps do, it needs larger disks or another group.
 
-**Tests.** `TestMessagesToWaitersLeaveAReserveOnDisk`, `TestWakeUpsAndFetchesLeaveAReserveOnDisk` and `TestHistoryOfAJobLeavesAReserveOnDisk`. They use `--inject-disk-bytes`, because a test may not be allowed to mount a file system.
+**Tests.** `TestMessagesToWaitersLeaveAReserveOnDisk`, `TestWakeUpsAndFetchesLeaveAReserveOnDisk`, `TestHistoryOfAJobLeavesAReserveOnDisk` and `TestMapEntriesLeaveRoomForASnapshot`. They use `--inject-disk-bytes`, because a test may not be allowed to mount a file system.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -12,8 +13,7 @@ import (
 
 // SetDiskSpace records a measurement of the file system of Config.Directory. Without one, the free space limits nothing.
 func (r *Replica) SetDiskSpace(sizeBytes, availableBytes int64) {
-	usage := r.getUsage()
-	r.diskSpace = &peerpb.DiskSpace{SizeBytes: sizeBytes, AvailableBytes: availableBytes, UnwrittenBytes: int64(usage.RecordBytes - usage.DiskBytes)}
+	r.diskSpace = &peerpb.DiskSpace{SizeBytes: sizeBytes, AvailableBytes: availableBytes, SnapshotBytes: r.estimateSnapshotBytes()}
 	maxLogBytes := 0
 	if r.checkDiskSpace() != nil {
 		maxLogBytes = max(1, admission.GetDiskMargin(r.diskSpace)/2)
@@ -22,6 +22,18 @@ func (r *Replica) SetDiskSpace(sizeBytes, availableBytes int64) {
 		r.maxLogBytes = maxLogBytes
 		r.consensus.LimitLog(int64(maxLogBytes))
 	}
+}
+
+// estimateSnapshotBytes returns peerpb.DiskSpace.SnapshotBytes. A compaction can rewrite all counters and maps while the snapshot
+// links their previous files, and a lagging replica downloads them beside its own.
+func (r *Replica) estimateSnapshotBytes() int64 {
+	manifest, _ := r.consensus.GetLatestSnapshot()
+	usage := r.getUsage()
+	unwrittenBytes := usage.RecordBytes - usage.DiskBytes
+	if r.machine.data != nil {
+		unwrittenBytes += 2 * r.machine.data.GetUnwrittenBytes()
+	}
+	return int64(unwrittenBytes) + snapshot.GetTotalBytes(snapshot.RemoveSegments(manifest))
 }
 
 func (r *Replica) getUsage() engine.Usage {

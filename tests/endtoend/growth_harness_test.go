@@ -22,7 +22,7 @@ type growthJob struct {
 	Send, Report, Publish  string
 	ByteCount, RepeatCount int
 	ChildCount             int
-	Fetches                bool
+	Fetches, Stores        bool
 	Child                  *growthJob
 	TTL                    time.Duration
 }

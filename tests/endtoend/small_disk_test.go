@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/diskusage"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -79,7 +80,7 @@ func TestWakeUpsAndFetchesLeaveAReserveOnDisk(t *testing.T) {
 			}
 			_, err := h.client.Publish(h.ctx, newDocument("tariff", "notices", "tariff", publicationBytes))
 			h.requireNoError(err)
-			for previousBytes, stateBytes := 0, 0; stateBytes < smallDiskBytes/4 || stateBytes > previousBytes+largeDocumentBytes; {
+			for previousBytes, stateBytes := 0, 0; stateBytes < smallDiskBytes/8 || stateBytes > previousBytes+largeDocumentBytes; {
 				time.Sleep(time.Second)
 				h.requireNoError(h.ctx.Err())
 				h.requireFreeDisks()
@@ -101,15 +102,36 @@ func TestHistoryOfAJobLeavesAReserveOnDisk(t *testing.T) {
 	h.programs.startAll(newJob("job", growthJob{ByteCount: largeDocumentBytes, RepeatCount: 1 << 20}))
 	// A stage has its document once in the log and twice in the history, so the nodes must shorten the log to get this far.
 	const minStageCount = smallDiskBytes / 4 / largeDocumentBytes
-	for stageCount := uint32(0); stageCount < minStageCount; time.Sleep(50 * time.Millisecond) {
+	for ; h.getStage("job") < minStageCount; time.Sleep(50 * time.Millisecond) {
 		h.requireFreeDisks()
-		description, err := h.client.DescribeTransaction(h.ctx, "job")
-		h.requireNoError(err)
-		stageCount = description.Stage
 	}
 	h.waitForLimit("job", "its disks have", h.requireFreeDisks)
 	h.programs.sendAll(newDocument("first", "documents", contract.ID, 1), newDocument("second", "documents", contract.ID, 1))
 	h.requireOutcome(contract.ID, "")
 	_, err := h.client.Terminate(h.ctx, "job")
 	h.requireNoError(err)
+}
+
+func TestMapEntriesLeaveRoomForASnapshot(t *testing.T) {
+	t.Parallel()
+	h := startSmallDiskCluster(t, nil)
+	h.programs.startAll(newJob("job", growthJob{Stores: true, ByteCount: largeDocumentBytes, RepeatCount: 1 << 20}))
+	stageCount := 0
+	for previousCount := -1; stageCount > previousCount; {
+		time.Sleep(2 * time.Second)
+		h.requireFreeDisks()
+		previousCount, stageCount = stageCount, h.getStage("job")
+	}
+	h.waitForLimit("job", "its disks have", h.requireFreeDisks)
+	directory := h.cluster.GetPaths(platform.NodeID{}).DataDirectory
+	h.waitUntil("the disk has room for a copy of the map", func() bool {
+		return smallDiskBytes-diskusage.MeasureDirectory(directory) >= int64(stageCount*largeDocumentBytes)
+	})
+}
+
+func (h growthHarness) getStage(id string) int {
+	h.Helper()
+	description, err := h.client.DescribeTransaction(h.ctx, id)
+	h.requireNoError(err)
+	return int(description.Stage)
 }

@@ -87,6 +87,9 @@ func (s *Store) writeSealedBatches() error {
 // unless the disk is full or stalled; the caller bounds it by admission control.
 func (s *Store) GetBacklogBytes() int { return max(0, s.writeback.sealedBytes-s.getBatchLimitBytes()) }
 
+// GetUnwrittenBytes returns the size of all changes that are only in the cache.
+func (s *Store) GetUnwrittenBytes() int { return s.writeback.sealedBytes + s.writeback.open.sizeBytes }
+
 func (s *Store) getBatchLimitBytes() int { return min(s.config.CacheBytes/2, maxBatchBytes) }
 
 // setValue changes an item without modifying a slot of a sealed batch.

@@ -179,10 +179,10 @@ type DiskSpace struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SizeBytes      int64                  `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	AvailableBytes int64                  `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	// The rows in memory, which the next snapshot writes.
-	UnwrittenBytes int64 `protobuf:"varint,3,opt,name=unwritten_bytes,json=unwrittenBytes,proto3" json:"unwritten_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the next snapshot writes from memory, and a second copy of the counters and maps.
+	SnapshotBytes int64 `protobuf:"varint,3,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskSpace) Reset() {
@@ -229,9 +229,9 @@ func (x *DiskSpace) GetAvailableBytes() int64 {
 	return 0
 }
 
-func (x *DiskSpace) GetUnwrittenBytes() int64 {
+func (x *DiskSpace) GetSnapshotBytes() int64 {
 	if x != nil {
-		return x.UnwrittenBytes
+		return x.SnapshotBytes
 	}
 	return 0
 }
@@ -255,12 +255,12 @@ const file_reprise_peer_v1_capacity_proto_rawDesc = "" +
 	"\x14_disk_margin_percent\"9\n" +
 	"\rCapacityReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"|\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"z\n" +
 	"\tDiskSpace\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x02 \x01(\x03R\x0eavailableBytes\x12'\n" +
-	"\x0funwritten_bytes\x18\x03 \x01(\x03R\x0eunwrittenBytesB=Z;github.com/gendry-freight/reprise/internal/format/pb/peerpbb\x06proto3"
+	"\x0favailable_bytes\x18\x02 \x01(\x03R\x0eavailableBytes\x12%\n" +
+	"\x0esnapshot_bytes\x18\x03 \x01(\x03R\rsnapshotBytesB=Z;github.com/gendry-freight/reprise/internal/format/pb/peerpbb\x06proto3"
 
 var (
 	file_reprise_peer_v1_capacity_proto_rawDescOnce sync.Once

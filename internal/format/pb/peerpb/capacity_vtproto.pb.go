@@ -206,8 +206,8 @@ func (m *DiskSpace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnwrittenBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnwrittenBytes))
+	if m.SnapshotBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotBytes))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -297,8 +297,8 @@ func (m *DiskSpace) SizeVT() (n int) {
 	if m.AvailableBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableBytes))
 	}
-	if m.UnwrittenBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnwrittenBytes))
+	if m.SnapshotBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -724,9 +724,9 @@ func (m *DiskSpace) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnwrittenBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotBytes", wireType)
 			}
-			m.UnwrittenBytes = 0
+			m.SnapshotBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -736,7 +736,7 @@ func (m *DiskSpace) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UnwrittenBytes |= int64(b&0x7F) << shift
+				m.SnapshotBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1187,9 +1187,9 @@ func (m *DiskSpace) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnwrittenBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotBytes", wireType)
 			}
-			m.UnwrittenBytes = 0
+			m.SnapshotBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1199,7 +1199,7 @@ func (m *DiskSpace) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UnwrittenBytes |= int64(b&0x7F) << shift
+				m.SnapshotBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -8,8 +8,8 @@ import (
 )
 
 // The limits of the state do not cover the history, the data, the log or foreign files, so a node also measures its free
-// space. A transaction that ends is copied to the history before a later snapshot frees its row. The reserve therefore has the
-// size of the state, plus one margin for the log, snapshots and compactions.
+// space. A transaction that ends is copied to the history before a later snapshot frees its row. The reserve therefore has room
+// for the state, for peerpb.DiskSpace.SnapshotBytes, and one margin for the log and for what is in flight.
 
 const (
 	diskMarginDivisor  = 10
@@ -17,6 +17,8 @@ const (
 	// With less above the reserve than these percentages of a margin, a node shortens its log, starts and large messages are
 	// refused, and small steps wait.
 	logMarginPercent, startMarginPercent, smallStepMarginPercent = 200, 100, -50
+	// stateReservePercent covers the history of all open transactions, and the compaction that begins once half have ended.
+	stateReservePercent = 150
 	// diskBytesPerLogByte counts the log, a row, and the row's part of the reserve.
 	diskBytesPerLogByte = 3
 )
@@ -32,7 +34,7 @@ func scaleDiskMargin(space *peerpb.DiskSpace, percent int) int {
 
 // GetSpareDiskBytes returns the available bytes above the reserve.
 func GetSpareDiskBytes(space *peerpb.DiskSpace, usage engine.Usage) int {
-	return int(space.GetAvailableBytes()-space.GetUnwrittenBytes()) - GetDiskMargin(space) - usage.RecordBytes
+	return int(space.GetAvailableBytes()-space.GetSnapshotBytes()) - GetDiskMargin(space) - usage.RecordBytes*stateReservePercent/100
 }
 
 // CheckDiskSpace returns the cause of an alarm if the node with space should shorten its log.

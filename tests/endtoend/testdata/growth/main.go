@@ -13,6 +13,7 @@ import (
 var (
 	documents = reprise.NewChannel[[]byte]("documents")
 	reports   = reprise.NewChannel[[]byte]("reports")
+	files     = reprise.NewMap[string, []byte]("files")
 	scans     = reprise.NewEndpoint[string, []byte]("scans")
 	notices   = reprise.NewTopic[[]byte]("notices")
 )
@@ -23,7 +24,7 @@ type job struct {
 	Send, Report, Publish  string
 	ByteCount, RepeatCount int
 	ChildCount             int
-	Fetches                bool
+	Fetches, Stores        bool
 	Child                  *job
 	TTL                    time.Duration
 }
@@ -53,6 +54,12 @@ func runJob(tx *reprise.Tx, j job) ([]byte, error) {
 	}
 	stageID := fmt.Sprint(tx.ID(), "/", tx.GetStage())
 	document := generateDocument(stageID, j.ByteCount)
+	if j.Stores {
+		if err := files.Set(tx, stageID, document); err != nil {
+			return nil, err
+		}
+		document = nil
+	}
 	if j.Send != "" {
 		documents.Key(j.Send).Send(tx, document)
 	}
