@@ -309,6 +309,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [The console rounded decimal amounts](console-rounds-decimals.md)
 - [A continued list omitted a group and reported success](continued-list-omits-group.md)
 - [The upgrade from format version 2 stranded transactions](converted-waiters-and-proofs.md)
+- [A wait missed a message that expired during a short outage](copies-of-expired-messages.md)
 - [A parent with costly children made its counters unreadable](costly-start-checks.md)
 - [A covered reservation waited for a failed group](covered-reservation-behind-prepare.md)
 - [A covered reservation waited behind thousands of larger ones](covered-reservation-waits.md)

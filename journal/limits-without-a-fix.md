@@ -1,7 +1,7 @@
 # Limits of waits, cancellations and replay that have no fix
 
 A model examined each limit that the records had left. Most arguments give two runs that the deciding group cannot tell apart, and that need different answers.
-An independent review, by a model, accepted them, except the two that are marked as open: those exclude only a complete fix.
+An independent review, by a model, accepted them, except those on expired messages and on the data of formats 2 and 3: they exclude only a complete fix.
 
 ## A request leaves during `Cancel`, while another branch has work
 
@@ -24,10 +24,10 @@ To separate them, a confirmation would have to delay that member's `Terminate`, 
 A slow replica, or one that catches up, cannot be told from one that has crashed, and a group must commit with two crashed. An excluded replica does answer. But its dissents are equal whether it is damaged or the program is
 nondeterministic only there. Honoring them would let one damaged replica abort every transaction.
 
-## Open: a delayed wait misses an expired message
+## A delayed wait misses an expired message
 
 For an unbounded delay the owner [needs unbounded storage](owner-decides-waits.md). For a delay within the clocks' error, a wait that began just before the expiry and one that began just after it have the same request, and the second must not get the message.
-A fix exists only for the delays between those bounds. The third release had it, with margins, barriers and eviction, and about twenty known issues. It was not attempted again.
+A fix exists only for the delays between those bounds. The third release had it, with margins, barriers and eviction, and about twenty known issues. [A simpler form](copies-of-expired-messages.md) now covers them.
 
 ## A delayed lock request meets a later holder
 

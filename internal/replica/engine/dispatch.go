@@ -117,7 +117,7 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 	case exchange.KindReportRecipient:
 		s.channel.HandleRecipientReport(source, message.Recipient)
 	case exchange.KindSubscribe:
-		s.channel.HandleSubscribe(source, message.Topic)
+		s.channel.HandleSubscribe(source, message)
 	case exchange.KindUnsubscribe:
 		s.channel.HandleUnsubscribe(source, message.Topic)
 	case exchange.KindPublication:
@@ -188,6 +188,8 @@ func (s *State) handleTimer(timer timers.Timer) {
 		s.channel.ExpireMessage(subject)
 	case timers.Retention:
 		s.channel.CheckRetention(subject)
+	case timers.ExpiredMessages:
+		s.channel.DeleteExpiredMessages()
 	case timers.HeldMessage:
 		s.channel.RenewHeldMessage(s.holds.ModifyParticipation(subject), operationID)
 	case timers.Deferral:

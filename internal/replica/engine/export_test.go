@@ -77,7 +77,7 @@ func describeDurableState(s *State) (lines []string) {
 	addLine := func(values ...any) { lines = append(lines, fmt.Sprintln(values...)) }
 	root := proto.CloneOf(s.shared.Root)
 	root.Upgrade, root.Streams, root.OutputHash, root.FirstAwaitedMark = nil, nil, 0, 0
-	root.NextTimerQueue, root.MonotonicTimerCount = 0, 0
+	root.NextTimerQueue, root.MonotonicTimerCount, root.ExpiredMessageBytes = 0, 0, 0
 	addLine(root)
 	describeMessage := func(m *channel.StoredMessage) {
 		stored := proto.CloneOf(&m.StoredMessage)
@@ -209,7 +209,7 @@ func TestRowsCoverEveryField(t *testing.T) {
 		exceptions  string
 	}{
 		{&enginepb.Root{}, &exportpb.Header{}, "backup_cut restoration upgrade output_hash first_awaited_mark next_timer_queue " +
-			"monotonic_timer_count overdue_transaction_count cancellation_count " +
+			"monotonic_timer_count overdue_transaction_count cancellation_count expired_message_bytes " +
 			"placement handover"}, // Like a restore, an export ends an unfinished resize.
 		// TestSealAwaitsEachPartOfAMove shows that progress and precopy are absent. The next resize repeats the rest.
 		{&enginepb.Handover{}, &exportpb.Header{}, "progress precopy move_number history_copy required_digests deployment_source stored_digests " +

@@ -252,9 +252,10 @@ func (c *cluster) requireBalance(account string, expected int64) {
 // requireNoLeak lets every TTL pass and expects empty containers.
 func (c *cluster) requireNoLeak() {
 	c.Helper()
-	// The first interval ends the transactions, the second their idle subscriptions, and the third what is retained.
+	// The first interval ends the transactions, the second their idle subscriptions, the third what is retained, and
+	// the fourth the copies of expired messages.
 	const month = 30 * 24 * 3600 * second
-	for _, interval := range []int64{month, month, second} {
+	for _, interval := range []int64{month, month, second, channel.ExpiredMessageRetention.Microseconds() + second} {
 		c.time += interval
 		c.runUntilIdle()
 		// The cancellation that a deadline begins may have to repeat its checks.

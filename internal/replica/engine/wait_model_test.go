@@ -377,6 +377,7 @@ func (c *modelCluster) beginWait(s *State, transaction core.Reference, operation
 		TimeoutTime:  cmp.Or(issued.TimeoutTime, s.shared.Root.Time+timeout),
 		DeadlineTime: s.shared.Root.Time + cmp.Or(request.TimeToDeadline, waitmodel.Never),
 	}
+	w.LatestIssueTime = cmp.Or(request.StartTime, waitmodel.Never) + core.MaxClockDifference.Microseconds()
 	w.PreviousPublication, issued.waits[s.shared.Group] = c.publications[modelPublicationKey{s.shared.Group, selected.AfterSequence}], w
 	c.owners[s.shared.Group].BeginWait(w)
 	if w.IsLock {

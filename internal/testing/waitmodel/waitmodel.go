@@ -2,7 +2,8 @@
 // is a function of the owner's log and clock. The tests of package engine compare the engine with it.
 //
 //  1. A wait begins when it reaches the owner. Its timeout and its deadline count from then.
-//  2. It can receive a message that was available before its timeout, and that had not expired when it began.
+//  2. It can receive a message that was available before its timeout, and that had not expired when it began or, if that
+//     is earlier, at its LatestIssueTime.
 //  3. It is granted the earliest such message, unless that is undecided or an earlier wait can receive it.
 //  4. It times out once its timeout has passed and it can receive no message, not even an undecided one.
 //  5. For the waits that have begun, a returned message is available from its return. One that is withdrawn within
@@ -61,6 +62,8 @@ type Wait struct {
 	// A grant is tentative while another owner may win its Select, and withdrawable while a step may cancel it.
 	IsTentative, IsWithdrawable bool
 	TimeoutTime, DeadlineTime   int64
+	// LatestIssueTime is the latest time at which another group can have issued the wait, or Never.
+	LatestIssueTime int64
 	// PreviousPublication is nil, or the last one that the transaction has received. It sees only later ones.
 	PreviousPublication *Message
 
@@ -114,7 +117,7 @@ func (o *Owner) DiscardMessages(transaction string) {
 
 // BeginWait adds a wait.
 func (o *Owner) BeginWait(w *Wait) {
-	w.Status, w.startTime, w.prepareTime, o.waits = Waiting, o.time, Never, append(o.waits, w)
+	w.Status, w.startTime, w.prepareTime, o.waits = Waiting, min(o.time, w.LatestIssueTime), Never, append(o.waits, w)
 	o.answerWaits()
 }
 

@@ -1554,7 +1554,8 @@ type GroupMessage struct {
 	Recipient *RecipientQuery `protobuf:"bytes,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// QUERY_CURSORS and REPORT_CURSORS.
 	Cursors *CursorQuery `protobuf:"bytes,23,opt,name=cursors,proto3" json:"cursors,omitempty"`
-	// STARTED: the start of the wait. COMMIT of a sender: the start of the TTLs.
+	// STARTED: the start of the wait. COMMIT of a sender: the start of the TTLs. REQUEST of a SELECT, START and SUBSCRIBE: the
+	// latest possible log time at which the home group has issued the wait.
 	StartTime int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// HANDOVER.
 	Handover      *HandoverMessage `protobuf:"bytes,100,opt,name=handover,proto3" json:"handover,omitempty"`

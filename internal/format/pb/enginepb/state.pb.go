@@ -186,6 +186,8 @@ type Root struct {
 	LastVersion2HistorySequence uint64 `protobuf:"varint,21,opt,name=last_version2_history_sequence,json=lastVersion2HistorySequence,proto3" json:"last_version2_history_sequence,omitempty"`
 	// The sequence of the last publication that this group has accepted.
 	PublicationSequence uint64 `protobuf:"varint,30,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
+	// The size of the expired messages that are kept for delayed waits.
+	ExpiredMessageBytes uint64 `protobuf:"varint,211,opt,name=expired_message_bytes,json=expiredMessageBytes,proto3" json:"expired_message_bytes,omitempty"`
 	// A new reservation waits for no undecided transaction with a lower sequence.
 	FirstAwaitedMark uint64        `protobuf:"varint,96,opt,name=first_awaited_mark,json=firstAwaitedMark,proto3" json:"first_awaited_mark,omitempty"`
 	Upgrade          *UpgradeState `protobuf:"bytes,200,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
@@ -390,6 +392,13 @@ func (x *Root) GetLastVersion2HistorySequence() uint64 {
 func (x *Root) GetPublicationSequence() uint64 {
 	if x != nil {
 		return x.PublicationSequence
+	}
+	return 0
+}
+
+func (x *Root) GetExpiredMessageBytes() uint64 {
+	if x != nil {
+		return x.ExpiredMessageBytes
 	}
 	return 0
 }
@@ -2353,7 +2362,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a\x1breprise/engine/v1/log.proto\x1a!reprise/engine/v1/placement.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xa8\v\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a\x1breprise/engine/v1/log.proto\x1a!reprise/engine/v1/placement.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xdd\v\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -2381,7 +2390,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"map_fields\x18\x8c\x01 \x03(\v2\x1d.reprise.program.v1.MapSchemaR\tmapFields\x12I\n" +
 	"\x10past_activations\x18\x8d\x01 \x03(\v2\x1d.reprise.engine.v1.ActivationR\x0fpastActivations\x12C\n" +
 	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\x121\n" +
-	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x12,\n" +
+	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x123\n" +
+	"\x15expired_message_bytes\x18\xd3\x01 \x01(\x04R\x13expiredMessageBytes\x12,\n" +
 	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\x12:\n" +
 	"\aupgrade\x18\xc8\x01 \x01(\v2\x1f.reprise.engine.v1.UpgradeStateR\aupgrade\x12;\n" +
 	"\tplacement\x18\x96\x01 \x01(\v2\x1c.reprise.engine.v1.PlacementR\tplacement\x128\n" +

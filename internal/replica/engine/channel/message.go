@@ -125,9 +125,15 @@ func (s *State) updateMessageIndex(m *StoredMessage) {
 	if m.Waking {
 		return
 	}
-	isAvailable := s.isUndecided(m) ||
-		((m.RemainingCount > 0 || progress.IsTopic(m.Content.Address)) && (!s.hasExpired(m) || s.retainMessage(m)))
+	isUnconsumed := m.RemainingCount > 0 || progress.IsTopic(m.Content.Address)
+	isAvailable := s.isUndecided(m) || isUnconsumed && (!s.hasExpired(m) || s.retainMessage(m))
 	s.setListed(m, isAvailable)
+	if s.hasExpired(m) {
+		s.takeExpiredMessage(m.Number)
+		if isUnconsumed && !isAvailable && !m.isCopy() && s.GroupCount > 1 {
+			s.keepExpiredMessage(m)
+		}
+	}
 	if !isAvailable && m.HeldCount == 0 {
 		s.deleteMessage(m)
 	}

@@ -71,8 +71,11 @@ func (s *State) tryReceive(p *holds.Participation, h *holds.Hold, cases []progre
 }
 
 // RequestMessage grants the new hold h a message, or makes it a waiter.
-func (s *State) RequestMessage(p *holds.Participation, h *holds.Hold, cases []progress.SelectCase) {
-	h.StartTime = s.GetTimerTime()
+func (s *State) RequestMessage(p *holds.Participation, h *holds.Hold, cases []progress.SelectCase, issueTime int64) {
+	h.StartTime = s.ConvertIssueTime(issueTime)
+	for i := 0; i < len(cases) && issueTime != 0; i++ {
+		s.listExpiredMessages(cases[i].Address, h.StartTime)
+	}
 	result := receiveIncomplete
 	if !s.hasScanningWaiter(cases) && !s.mustDeferSearch(cases) {
 		result = s.tryReceive(p, h, cases)

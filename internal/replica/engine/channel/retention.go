@@ -116,11 +116,7 @@ func (s *State) hasEarlierWaiter(m *StoredMessage) bool {
 		if !exists {
 			return false
 		}
-		// The waiters are in the order of their starts.
 		p, h := s.holds.FindWaiter(item)
-		if !s.isWithinTTL(h, m) {
-			return false
-		}
 		for c := range h.VisitCases {
 			if s.canReceive(p, h, &c, m) && uint64(c.AfterSequence) < m.getSequence() {
 				return true

@@ -114,6 +114,7 @@ func (s *State) IsShardSettled(shard int) bool {
 
 // RemoveShards deletes the messages and the subscribers of shards, which have no hold any more.
 func (s *State) RemoveShards(shards []int) {
+	s.deleteExpiredBeyond(0)
 	for _, sequence := range s.messages.ListShardNumbers(shards) {
 		s.deleteMessage(s.messages.ModifyRecord(sequence))
 		s.ReleaseRecords()

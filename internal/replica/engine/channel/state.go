@@ -49,6 +49,8 @@ type State struct {
 	waiters  waiterIndex
 	listed   messageIndex
 
+	expired expiredMessages
+
 	// subscriptions has this group's, and subscribers those to its keys. Both are keyed by address.
 	subscriptions tables.Map[*enginepb.Subscription]
 	subscribers   tables.Map[*enginepb.Subscribers]
@@ -95,6 +97,9 @@ func NewState(config Config, registry *tables.Registry) *State {
 	s.waiters.hasher, s.listed.hasher = &s.AddressHasher, &s.AddressHasher
 	s.messages.Loads = &s.Loads
 	registry.AddCached("channel.messages", &s.messages)
+	registry.AddStored("channel.expiredByNumber", &s.expired.byNumber)
+	registry.AddStored("channel.expiredByAddress", &s.expired.byAddress)
+	registry.AddStored("channel.expiredByDeletion", &s.expired.byDeletion)
 	registry.AddStored("channel.subscriptions", &s.subscriptions)
 	registry.AddStored("channel.subscribers", &s.subscribers)
 	registry.AddStored("channel.idleSubscriptions", &s.idleSubscriptions)

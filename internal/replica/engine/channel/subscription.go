@@ -101,16 +101,22 @@ func (s *State) findCopy(address []byte, sequence uint64) *StoredMessage {
 
 func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address []byte, generation uint64) {
 	topic := &enginepb.TopicMessage{Generation: generation, Content: &enginepb.MessageContent{Address: address}}
-	s.exchange.SendMessage(s.GetOwner(address), &exchange.Message{Kind: kind, Topic: topic})
+	change, owner := &exchange.Message{Kind: kind, Topic: topic}, s.GetOwner(address)
+	if kind == exchange.KindSubscribe && owner != s.Group {
+		change.StartTime = s.GetIssueTime()
+	}
+	s.exchange.SendMessage(owner, change)
 }
 
 // HandleSubscribe adds source as a subscriber, and sends it the retained publications.
-func (s *State) HandleSubscribe(source int, request *enginepb.TopicMessage) {
+func (s *State) HandleSubscribe(source int, message *exchange.Message) {
+	request := message.Topic
 	c := tasks.NewContinuation(tasks.Publications, request.Content.Address)
 	c.Group = uint32(source)
 	var list enginepb.Subscribers
 	s.subscribers.Read(c.Address, &list)
-	added := &enginepb.Subscriber{Group: c.Group, Generation: request.Generation, NextSequence: 1, StartTime: s.GetTimerTime()}
+	added := &enginepb.Subscriber{Group: c.Group, Generation: request.Generation, NextSequence: 1, StartTime: s.ConvertIssueTime(message.StartTime)}
+	s.listExpiredMessages(c.Address, added.StartTime)
 	if s.IsMoveTarget(source) {
 		added.StartTime = 0 // Its waiters have begun in another group.
 	}

@@ -24,7 +24,7 @@ func (s *State) startTopicWait(p *holds.Participation, h *holds.Hold, address []
 	s.addSubscriptionWaiter(address)
 	if s.addTopicWait(h, address) {
 		start := s.exchange.NewMessage(exchange.KindStart, p.Number)
-		start.OperationID = h.ID
+		start.OperationID, start.StartTime = h.ID, s.GetIssueTime()
 		s.exchange.WriteTimeout(start, p.FindPending(h.ID))
 		s.exchange.SendMessage(s.GetOwner(address), start)
 	}
@@ -33,7 +33,7 @@ func (s *State) startTopicWait(p *holds.Participation, h *holds.Hold, address []
 // HandleStart reports the start and the timeout of a wait on this group's clock.
 func (s *State) HandleStart(home int, start *exchange.Message) {
 	reply, timeout := s.exchange.NewMessage(exchange.KindStarted, start.Transaction), s.exchange.ReadTimeout(start)
-	reply.OperationID, reply.Timeout, reply.StartTime = start.OperationID, start.Timeout, s.GetTimerTime()
+	reply.OperationID, reply.Timeout, reply.StartTime = start.OperationID, start.Timeout, s.ConvertIssueTime(start.StartTime)
 	reply.Timestamp, reply.MonotonicTime = timeout.Time, timeout.MonotonicTime
 	s.exchange.SendMessage(home, reply)
 	if timeout.Time >= core.UnconvertedCutoff {

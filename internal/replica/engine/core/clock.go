@@ -213,3 +213,19 @@ func (s *Shared) AdvanceTime(entry *enginepb.Entry) {
 
 // GetLatestTimerTime returns what the timer clock would show if the log time lagged by the whole margin of the entry.
 func (s *Shared) GetLatestTimerTime() int64 { return s.GetTimerTime() + s.timerMargin }
+
+// MaxClockDifference exceeds the difference between the log times of two groups while at most two clocks of each are wrong.
+const MaxClockDifference = 1200 * time.Millisecond
+
+// GetIssueTime returns the latest log time that the present entry can have. It follows everything that this group has learned
+// from another one, however their clocks differ.
+func (s *Shared) GetIssueTime() int64 { return max(s.Root.Time+s.timerMargin, s.Root.Clock) }
+
+// ConvertIssueTime returns the start of an arriving wait on the timer clock. It never precedes the time at which another group
+// has got issueTime from GetIssueTime. Zero, or a time from before the resumption of a restore, gives the present time.
+func (s *Shared) ConvertIssueTime(issueTime int64) int64 {
+	if issueTime <= s.Root.Restoration.GetResumptionTime() || s.AreTimersStopped() {
+		return s.GetTimerTime()
+	}
+	return s.ConvertLogTime(min(s.Root.Time, issueTime+MaxClockDifference.Microseconds()))
+}

@@ -99,7 +99,7 @@ func (s *State) sendRequest(
 	t.addParticipant(group)
 	pending.Groups = append(pending.Groups, uint32(group))
 	if group == s.Group {
-		s.participant.HandleRequest(&t.local, requested, cases, s.getLocalTimeout(pending), 0)
+		s.participant.HandleRequest(&t.local, requested, cases, s.getLocalTimeout(pending), 0, 0)
 	} else {
 		s.exchange.SendMessage(group, s.newRemoteRequest(t, pending, requested))
 	}
@@ -111,6 +111,9 @@ func (s *State) newRemoteRequest(t *Transaction, pending *enginepb.PendingOperat
 	if requested.IsWait() {
 		s.exchange.WriteTimeout(message, pending)
 		message.TimeToDeadline = s.getTimeToDeadline(t)
+	}
+	if requested.Kind == progress.OperationSelect {
+		message.StartTime = s.GetIssueTime()
 	}
 	return message
 }

@@ -84,7 +84,7 @@ type State struct {
 // Participant is the owner of this group's keys. A transaction calls it instead of sending a message, and its commit has one
 // phase. The answers arrive through package exchange. *participant.State implements it, and documents the methods.
 type Participant interface {
-	HandleRequest(p *holds.Participation, requested *progress.Request, cases []progress.SelectCase, timeout core.DueTime, deadlineTime int64)
+	HandleRequest(p *holds.Participation, requested *progress.Request, cases []progress.SelectCase, timeout core.DueTime, deadlineTime, issueTime int64)
 	HandleRelease(p *holds.Participation, operationID uint32)
 	HandleReject(p *holds.Participation, requestID uint32)
 	HasEarlyPublication(c *enginepb.Cancellation, cases []byte) bool

@@ -8,8 +8,8 @@ import (
 )
 
 // HandleRequest creates a hold. It becomes part of p when it starts to wait or is granted. Here and in the
-// functions for messages, cases are the decoded ones of the request.
-func (s *State) HandleRequest(p *holds.Participation, requested *progress.Request, cases []progress.SelectCase, timeout core.DueTime, deadlineTime int64) {
+// functions for messages, cases are the decoded ones of the request. issueTime is zero for a transaction of this group.
+func (s *State) HandleRequest(p *holds.Participation, requested *progress.Request, cases []progress.SelectCase, timeout core.DueTime, deadlineTime, issueTime int64) {
 	if s.IsKeyQuarantined(requested.Address) {
 		s.returnQuarantinedRequest(p, *requested, timeout)
 		return
@@ -24,7 +24,7 @@ func (s *State) HandleRequest(p *holds.Participation, requested *progress.Reques
 	if h.Kind == progress.OperationLock {
 		s.lock.RequestLock(p, h)
 	} else {
-		s.channel.RequestMessage(p, h, cases)
+		s.channel.RequestMessage(p, h, cases, issueTime)
 	}
 	if h.Position != 0 && p.FindWaitingHold(h.Position) != nil {
 		s.holds.StartWaitTimers(p, h, timeout.MonotonicTime)
@@ -48,7 +48,7 @@ func (s *State) HandleRemoteRequest(home int, message *exchange.Message) {
 		return
 	}
 	p := s.holds.ModifyOrCreateParticipation(transaction)
-	s.HandleRequest(p, message.Request, s.DecodeCases(message.Request), s.exchange.ReadTimeout(message), s.exchange.ReadDeadline(message))
+	s.HandleRequest(p, message.Request, s.DecodeCases(message.Request), s.exchange.ReadTimeout(message), s.exchange.ReadDeadline(message), message.StartTime)
 	s.reportLongWait(home, message)
 }
 
