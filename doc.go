@@ -73,6 +73,7 @@
 //   - accepts every message that the old code accepts, and reads the same values from its input, messages, map values and
 //     replies;
 //   - issues each pending operation with the same number, kind and arguments;
+//   - keeps the reply type struct{} of a recorded or pending fetch, because its reply is not checked;
 //   - gives each recorded, pending or cancelled fetch the same idempotency key, and is not of an SDK that predates the
 //     transaction's keys;
 //   - has cancelled the same operations; and

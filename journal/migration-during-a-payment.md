@@ -10,6 +10,9 @@
 
 **Rejected.** Checking every reply with effects would cost each program with `AllowAbort` a task, and its replies would wait for a worker.
 
+**The reply type.** A second test migrated waiting payments from the reply type `struct{}` to a receipt. The node still skipped its checks for them, so the new code took a job's 202, a 206 and Latin-1 text as results.
+A recorded reply has skipped them for good, so both a pending and a recorded fetch now keep `struct{}` (`TestMigrationKeepsTheEmptyReplyType`). A target of an earlier SDK does not report the type of a pending one.
+
 **Not reproduced.** By reading, a migration to a stricter reply type between the check of a reply and its entry has the same effect.
 
 **Test.** `TestMigrationDoesNotRemoveAllowAbortDuringAPayment`, on real processes.

@@ -201,7 +201,7 @@ func verifyWorkerSide(w *workspace, recorded *transcript, formatVersion uint32) 
 			result.Step = convertStepToProtocol1(w, result.Step)
 		}
 	}
-	removeNewerFields(w, actual.results, formatVersion)
+	removeNewerFields(w, decodeTasks(w, recorded.requests), actual.results, formatVersion)
 	for index := range min(len(actual.results), len(expected.results)) {
 		compareAndRemoveReadings(w, actual.results[index], expected.results[index])
 	}
@@ -228,13 +228,27 @@ func decodeStep(w *workspace, result *programpb.TaskResult) *programpb.Step {
 	return step
 }
 
-// removeNewerFields reduces results to those of the SDK of formatVersion.
-func removeNewerFields(w *workspace, results []*programpb.TaskResult, formatVersion uint32) {
-	for _, result := range results {
+func decodeTasks(w *workspace, requests []frame) (tasks []*programpb.Task) {
+	for _, request := range requests {
+		var batch programpb.TaskBatch
+		w.requireNoError(proto.Unmarshal(request.body, &batch))
+		tasks = append(tasks, batch.Tasks...)
+	}
+	return tasks
+}
+
+// removeNewerFields reduces the results of tasks to those of the SDK of formatVersion.
+func removeNewerFields(w *workspace, tasks []*programpb.Task, results []*programpb.TaskResult, formatVersion uint32) {
+	for index, result := range results {
 		step := decodeStep(w, result)
 		step.ForbidsAbort = step.ForbidsAbort && formatVersion >= 5
 		if formatVersion < 6 {
 			step.IsProgramError = nil
+			for _, operation := range step.Operations {
+				if tasks[index].Kind == programpb.TaskKind_TASK_KIND_REPLAY {
+					operation.DecodesReply = nil
+				}
+			}
 		}
 		if formatVersion < 4 {
 			step.HasFetchIds = false

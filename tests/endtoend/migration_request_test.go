@@ -1,13 +1,17 @@
 package endtoend
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -27,4 +31,26 @@ func TestMigrationDoesNotRemoveAllowAbortDuringAPayment(t *testing.T) {
 	h.startTransaction("payment", "pay-for-receipt", nil)
 	bank.waitForKey(h, "payment")
 	h.requireCommand(false, "a request with effects is in flight", "deploy", "./testdata/aborts", "--migrate")
+}
+
+func TestMigrationKeepsTheEmptyReplyType(t *testing.T) {
+	t.Parallel()
+	bank := newScriptedService(map[string][]http.HandlerFunc{
+		"pending": newReplies(http.StatusTooManyRequests), "recorded": {newReply(http.StatusAccepted, `{"receipt":"job"}`, "Location", "/jobs/1")},
+	})
+	server := httptest.NewServer(bank)
+	t.Cleanup(server.Close)
+	c := startProgramCluster(t, "./testdata/aborts", localcluster.Config{GroupCount: 1, Endpoints: map[string]topology.Endpoint{"bank": {URL: server.URL}}})
+	for id, expectedWait := range map[string]string{"pending": "bank", "recorded": "amounts"} {
+		c.startAll(client.StartRequest{ID: id, Program: "pay-and-wait"})
+		c.waitForCondition(id+" waits", func() bool {
+			description, err := c.client.DescribeTransaction(c.ctx, id)
+			return err == nil && len(description.Waits) == 1 && strings.Contains(description.Waits[0].Description, expectedWait)
+		})
+	}
+	typed := filepath.Join(t.TempDir(), "typed")
+	testkit.RequireNoError(t, exec.CommandContext(c.ctx, "go", "build", "-o", typed, "-ldflags=-X main.variant=typed", "./testdata/aborts").Run())
+	for _, expectedText := range []string{"(fetch) has the reply type struct{}", "it had the reply type struct{}"} {
+		c.requireCommand(false, expectedText, "deploy", typed, "--migrate")
+	}
 }

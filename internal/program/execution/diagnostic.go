@@ -22,9 +22,14 @@ const (
 type requestLog struct {
 	requests  map[uint32][]byte
 	byteCount int
+	// decodesReply has Operation.decodes_reply of each fetch, which the encoded requests lack.
+	decodesReply map[uint32]*bool
 }
 
-func (l *requestLog) retainRequest(id uint32, encoded []byte) {
+func (l *requestLog) retainRequest(id uint32, encoded []byte, decodesReply *bool) {
+	if decodesReply != nil {
+		l.decodesReply[id] = decodesReply
+	}
 	if l.byteCount+len(encoded) <= maxRetainedRequestBytes {
 		l.requests[id] = bytes.Clone(encoded)
 		l.byteCount += len(encoded)
@@ -37,6 +42,7 @@ func (e *Execution) findRequest(id uint32) (request *programpb.Operation, hasArg
 	if e.requestLog != nil {
 		encoded, exists := e.requestLog.requests[id]
 		hasArguments = exists && request.UnmarshalVT(encoded) == nil
+		request.DecodesReply = e.requestLog.decodesReply[id]
 	}
 	request.Id, request.Kind, request.Digest = id, e.operations[id].kind, e.operations[id].digest
 	request.FetchId = e.operations[id].fetchID

@@ -63,7 +63,7 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	e.pendingCount++
 	e.hasFetched = e.hasFetched || request.Kind == programpb.OperationKind_OPERATION_KIND_FETCH
 	if e.requestLog != nil {
-		e.requestLog.retainRequest(uint32(id), w.scratch)
+		e.requestLog.retainRequest(uint32(id), w.scratch, request.DecodesReply)
 	}
 	if waiter != nil {
 		waiter.waitsForOperation, waiter.operationID = true, uint32(id)

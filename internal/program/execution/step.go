@@ -57,7 +57,7 @@ func (e *Execution) beginStep(task *programpb.Task, record []byte) {
 	visitMarkers(record, e.applyMarker)
 	e.workspace.step, e.workspace.operationBytes = e.workspace.step[:0], 0
 	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
-		e.requestLog, e.readingLog = &requestLog{requests: map[uint32][]byte{}}, newReadingLog(task)
+		e.requestLog, e.readingLog = &requestLog{requests: map[uint32][]byte{}, decodesReply: map[uint32]*bool{}}, newReadingLog(task)
 		e.patches.replay = task
 	}
 }

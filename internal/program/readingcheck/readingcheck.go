@@ -7,6 +7,7 @@
 package readingcheck
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	protocol1Reason   = "a deployment of worker protocol 1 does not report the values that it reads; " + declarationAdvice
 	earlierSDKReason  = "an executable of an earlier SDK does not report the types of the values that it reads; " + declarationAdvice
 )
+
+var emptyStructFields = payload.MarshalGoFields(new(struct{}))
 
 // Deployment is the source or the target of a migration.
 type Deployment struct {
@@ -203,6 +206,8 @@ func (c *check) compareReadings(value payload.Recorded, source, target *programp
 		return errors.New("it was accepted, and would be invalid")
 	case len(source.GoFields) == 0 || len(target.GoFields) == 0:
 		return errors.New("it is too large to compare")
+	case value.IsReply && bytes.Equal(source.GoFields, emptyStructFields) && !bytes.Equal(target.GoFields, emptyStructFields):
+		return errors.New("it had the reply type struct{}, whose replies are not checked")
 	}
 	return value.CompareReadings(source.GoFields, target.GoFields, c.status.IsHeld)
 }

@@ -148,6 +148,8 @@ func (t *Transaction) comparePending(issued []*programpb.Operation) string {
 		case pending.FetchId != 0 && issued[index].FetchId != 0 && issued[index].FetchId != pending.FetchId:
 			return fmt.Sprintf("the pending operation %d (fetch) has another branch or request ID, and so another "+
 				"idempotency key", id)
+		case IsFetch(pending) && pending.Fetch.DecodesReply != nil && !*pending.Fetch.DecodesReply && issued[index].GetDecodesReply():
+			return fmt.Sprintf("the pending operation %d (fetch) has the reply type struct{}, whose replies are not checked", id)
 		}
 	}
 	return ""

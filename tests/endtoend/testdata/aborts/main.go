@@ -8,13 +8,14 @@ import (
 )
 
 var (
-	bank     = reprise.NewEndpoint[string, struct{}]("bank")
-	receipts = reprise.NewEndpoint[string, int64]("bank")
-	totals   = reprise.NewCounter("totals")
-	proofs   = reprise.NewChannel[int64]("amounts")
+	bank      = reprise.NewEndpoint[string, struct{}]("bank")
+	receipts  = reprise.NewEndpoint[string, int64]("bank")
+	typedBank = reprise.NewEndpoint[string, struct{ Receipt string }]("bank")
+	totals    = reprise.NewCounter("totals")
+	proofs    = reprise.NewChannel[int64]("amounts")
 )
 
-// variant is set by the linker. "allowing" makes payForReceipt call AllowAbort.
+// variant is set by the linker. "allowing" makes payForReceipt call AllowAbort, and "typed" makes payAndWait read its reply.
 var variant string
 
 func payForReceipt(tx *reprise.Tx, _ struct{}) (int64, error) {
@@ -22,6 +23,16 @@ func payForReceipt(tx *reprise.Tx, _ struct{}) (int64, error) {
 		tx.AllowAbort()
 	}
 	return receipts.Fetch(tx, tx.ID())
+}
+
+func payAndWait(tx *reprise.Tx, _ struct{}) (reply struct{ Receipt string }, err error) {
+	if variant == "typed" {
+		reply, err = typedBank.Fetch(tx, tx.ID())
+	} else {
+		_, err = bank.Fetch(tx, tx.ID())
+	}
+	proofs.Key(tx.ID()).Receive(tx)
+	return reply, err
 }
 
 // payAndCredit pays, and adds the amount of a message to a counter.
@@ -71,5 +82,5 @@ func changeTotal(tx *reprise.Tx, delta int64) (struct{}, error) {
 func main() {
 	reprise.Serve(reprise.NewProgram("pay-and-credit", payAndCredit), reprise.NewProgram("compensate", compensatePayment),
 		reprise.NewProgram("change-total", changeTotal), reprise.NewProgram("pay-beside-wait", payBesideWait),
-		reprise.NewProgram("pay-for-receipt", payForReceipt))
+		reprise.NewProgram("pay-for-receipt", payForReceipt), reprise.NewProgram("pay-and-wait", payAndWait))
 }
