@@ -558,6 +558,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A power loss while the log opened destroyed its last append](torn-page-during-open.md)
 - [A torn 4 KiB sector destroyed synced log records](torn-physical-sector.md)
 - [The error of a transfer depended on the order of a loop](transfer-error-order.md)
+- [A converted message outlasted its TTL](ttl-of-converted-messages.md)
 - [A tunnel that was addressed as `localhost` was not recognized](tunnel-addressed-as-localhost.md)
 - [Failover between tunnels](tunnel-failover.md)
 - [Inspection through a tunnel retries without a limit](tunnel-inspection-retries.md)

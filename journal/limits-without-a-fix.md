@@ -38,10 +38,10 @@ The owner must grant the later request, because it cannot tell whether an unreac
 While the receiver's home is silent, it has consumed the message in run A, and returns it in run B. Another receiver must not get it in A. Making that receiver wait would spread the outage or the pause to a group that is not involved, without a bound.
 So it times out or takes later messages, also in B.
 
-## Open: data of formats 2 and 3
+## Data of formats 2 and 3
 
-Those formats did not store a message's time, whether its TTL was the default, the digest of a start, or the order of first activations. States that differ only in them have equal exports. The history has the time and the TTL of some messages,
-but the bridge that reads it is pinned, and no export has them. No importer can recover them, and a changed bridge was not attempted.
+Those formats did not store a message's time, whether its TTL was the default, the digest of a start, or the order of first activations. States that differ only in them have equal exports. The bridge takes the time and the TTL of a client's message
+from the history, and the importer [narrows those of the others](ttl-of-converted-messages.md).
 
 ## A long `Cancel`, and a signed reply that is cut
 

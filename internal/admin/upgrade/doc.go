@@ -40,6 +40,7 @@
 //
 //   - 2: When a message was accepted, and whether its TTL was the default; Unless the history shows both, the message wins
 //     against the timeout of a wait that began before the upgrade, and a TTL of up to 7 days is extended like the default.
+//     An earlier open transaction or message narrows both.
 //   - 2: The digest of a message; A repetition of its ID gets already_used.
 //   - 2, 3: The digest of a start; Once the outcome has expired, a repetition of its ID gets already_used, and a tx.Start
 //     with it start_conflict.

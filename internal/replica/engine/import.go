@@ -22,12 +22,16 @@ import (
 // State is unusable after an error.
 func (s *State) Import(readBatches func(add func(*exportpb.Batch) error) error) (err error) {
 	var header *exportpb.Header
-	cuts := &cutIndex{shared: s.shared}
+	cuts, bounds := &cutIndex{shared: s.shared}, &acceptTimeBounds{}
 	err = readBatches(func(batch *exportpb.Batch) (err error) {
 		defer recoverImportFailure(&err)
 		if header == nil {
 			header = batch.Header
 			return s.importHeader(header)
+		}
+		// While a restore of format version 3 or 4 held the timers, new messages had no accept time either.
+		if header.LastVersion2HistorySequence != 0 && len(header.Restorations) == 0 {
+			bounds.addRows(batch)
 		}
 		return s.importRows(batch, header.FormatVersion, cuts)
 	})
@@ -35,7 +39,8 @@ func (s *State) Import(readBatches func(add func(*exportpb.Batch) error) error) 
 		return err
 	}
 	defer recoverImportFailure(&err)
-	s.modifyWaiters(s.channel.ListLaterWaiters(), s.channel.ChooseSelectors)
+	modifyInEntries(s, bounds.listExplicitTTLs(), func(m explicitTTL) { s.channel.MarkExplicitTTL(m.sequence, m.minAcceptTime) })
+	modifyInEntries(s, s.channel.ListLaterWaiters(), s.channel.ChooseSelectors)
 	if s.shared.Root.HistorySequence != header.HistorySequence {
 		return fmt.Errorf("the import has advanced the history from block %d to %d", header.HistorySequence, s.shared.Root.HistorySequence)
 	}
@@ -114,13 +119,13 @@ const pauseMargin = 10 * time.Minute
 // ExcludePauseFromLockTimeouts follows the Import of a state that an upgrade has sealed. No holder can release a lock during
 // the pause, so each waiter keeps its remaining timeout as a monotonic timer, whose clock has stood still since the drain.
 func (s *State) ExcludePauseFromLockTimeouts() {
-	s.modifyWaiters(s.lock.ListWaiters(), func(waiter holds.Waiter) { s.holds.AddTimeoutMargin(waiter, pauseMargin.Microseconds()) })
+	modifyInEntries(s, s.lock.ListWaiters(), func(waiter holds.Waiter) { s.holds.AddTimeoutMargin(waiter, pauseMargin.Microseconds()) })
 }
 
-// modifyWaiters calls modify as in a series of entries, so that the memory of the records is reused.
-func (s *State) modifyWaiters(waiters []holds.Waiter, modify func(holds.Waiter)) {
-	const waitersPerEntry = 1024
-	for batch := range slices.Chunk(waiters, waitersPerEntry) {
+// modifyInEntries calls modify as in a series of entries, so that the memory of the records is reused.
+func modifyInEntries[T any](s *State, elements []T, modify func(T)) {
+	const elementsPerEntry = 1024
+	for batch := range slices.Chunk(elements, elementsPerEntry) {
 		s.beginEntry()
 		applyEach(s, batch, modify)
 		s.endEntry()
