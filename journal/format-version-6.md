@@ -38,3 +38,5 @@ endpoints now have 20 s outside the recording. Thirty-odd further rolling restar
 ## Not handled
 
 The hidden `cluster resize` of the fourth release could announce groups that never got a shard. The upgrade converts only the groups of the shard map.
+A later test found nothing to convert: the nodes of such a group did not come up on that release, and its code panics at their start. With empty directories they start on the present one, and get their shards
+(`TestGroupThatTheFourthReleaseHasAnnouncedGetsShardsAfterTheConversion`).

@@ -118,5 +118,5 @@ func TestKnownIssueFirstSDKTakesAJobAsThePriceZero(t *testing.T) {
 		c.checkFetchResult("job", "price 0")
 		violation = fmt.Errorf("the program has taken the status %d as the price 0", http.StatusAccepted)
 	}
-	testkit.AllowFailure(t, violation)
+	testkit.ExpectFailure(t, violation)
 }

@@ -86,5 +86,5 @@ func TestKnownIssueDelayedWaitMissesAMessageOutsideTheMargins(t *testing.T) {
 			violations = append(violations, fmt.Errorf("a wait that is issued after %v and delayed by %v times out", issueDelay, transitDelay))
 		}
 	}
-	testkit.AllowFailure(t, errors.Join(violations...))
+	testkit.ExpectFailure(t, errors.Join(violations...))
 }

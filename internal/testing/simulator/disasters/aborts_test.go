@@ -93,9 +93,8 @@ func (c *cluster) restoreExactly() *cluster {
 	return restored.startAfter(c)
 }
 
-// The restored cluster has equal inputs whether or not its source has paid, so it can report the request only as unconfirmed.
-func TestFollowUpGetsAHeldRequestAsUnconfirmed(t *testing.T) {
-	var sentRequests []reprise.SentRequest
+// terminateWithHeldRequest returns the requests that the follow-up gets. No cluster has sent one.
+func terminateWithHeldRequest(t *testing.T) (sentRequests []reprise.SentRequest) {
 	o := newOperator(newCluster(t, execution.NewRuntime(reprise.NewProgram("series", func(tx *reprise.Tx, input seriesInput) (int, error) {
 		if abort, isFollowUp := tx.GetParentAbort(); isFollowUp {
 			sentRequests = abort.SentRequests
@@ -108,7 +107,12 @@ func TestFollowUpGetsAHeldRequestAsUnconfirmed(t *testing.T) {
 	o.terminateTransaction("t")
 	o.completeRestore()
 	o.requireRequestCounts(0, 0)
-	if len(sentRequests) != 1 || sentRequests[0].HasReply || sentRequests[0].IdempotencyKey == "" {
+	return sentRequests
+}
+
+// The restored cluster has equal inputs whether or not its source has paid, so it can report the request only as unconfirmed.
+func TestFollowUpGetsAHeldRequestAsUnconfirmed(t *testing.T) {
+	if sentRequests := terminateWithHeldRequest(t); len(sentRequests) != 1 || sentRequests[0].HasReply || sentRequests[0].IdempotencyKey == "" {
 		t.Errorf("the follow-up gets the requests %+v, expected one with a key and without a reply", sentRequests)
 	}
 }

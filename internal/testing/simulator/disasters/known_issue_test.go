@@ -29,3 +29,11 @@ func TestKnownIssueRestorePaysForATransactionThatTheSourceAborted(t *testing.T) 
 	}
 	testkit.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueFollowUpGetsAHeldRequestThatNeverLeft(t *testing.T) {
+	var violation error
+	if sentRequests := terminateWithHeldRequest(t); len(sentRequests) > 0 {
+		violation = fmt.Errorf("the follow-up gets the requests %+v, although no cluster has sent one", sentRequests)
+	}
+	testkit.ExpectFailure(t, violation)
+}
