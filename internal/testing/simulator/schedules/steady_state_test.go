@@ -2,16 +2,18 @@ package schedules
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
-// recordPeakUsage raises the elements of peaks to the present sizes of group 0, summed over its nodes. It omits the bytes
-// of the history, which keeps each ID for ever.
-func (s *scenario) recordPeakUsage(peaks map[string]int) {
+// addUsage adds the present sizes of group 0, summed over its nodes, to totals. It omits the bytes of the history, which keeps
+// each ID for ever.
+func (s *scenario) addUsage(totals map[string]int) {
 	usage := s.Checker.GetState(0).GetUsage()
 	sizes := map[string]int{"messages": usage.MessageCount, "bytes of rows": usage.RecordBytes}
 	for _, node := range s.GetGroup(0) {
@@ -26,17 +28,31 @@ func (s *scenario) recordPeakUsage(peaks map[string]int) {
 	}
 	delete(sizes, "bytes in /history/")
 	for name, size := range sizes {
-		peaks[name] = max(peaks[name], size)
+		totals[name] += size
 	}
 }
 
+func hasSeveralSnapshots(node *simulator.Node) bool {
+	names := map[string]bool{}
+	for _, file := range node.GetDisk().ListFiles() {
+		if _, path, isInSnapshot := strings.Cut(file.Path, "/snapshots/"); isInSnapshot {
+			name, _, _ := strings.Cut(path, "/")
+			names[name] = true
+		}
+	}
+	return len(names) > 1
+}
+
 // A period is the default retention, which equals the default TTL. Each day adds transactions and surplus messages.
+//
+// It compares the sums of the daily samples. Each node's log is a sawtooth with a random phase, so the peak of
+// a period would measure how many nodes happened to be at their top.
 func TestStateAndFilesLevelOffOverSeveralRetentionPeriods(t *testing.T) {
-	const daysPerPeriod, periodCount, dailyCount, maxGrowthPercent = 7, 5, 4, 25
+	const daysPerPeriod, periodCount, dailyCount, maxGrowthPercent = 7, 7, 4, 25
 	runSchedule(t, "", rowsOnDisk, func(s *scenario) {
-		var peaks [periodCount]map[string]int
-		for period := range peaks {
-			peaks[period] = map[string]int{}
+		var totals [periodCount]map[string]int
+		for period := range totals {
+			totals[period] = map[string]int{}
 		}
 		padding := script.Instruction{Kind: script.KindNow, Destination: newIncompressibleText(4000)}
 		var ids []string
@@ -51,14 +67,18 @@ func TestStateAndFilesLevelOffOverSeveralRetentionPeriods(t *testing.T) {
 				ids = append(ids, s.startScript(0, padding, newReceive(fmt.Sprint("key-", len(ids)))))
 			}
 			s.World.RunFor(time.Second)
-			s.recordPeakUsage(peaks[min(day/daysPerPeriod, periodCount-1)])
+			s.WaitUntil("no node is replacing its snapshot", func() bool { return !slices.ContainsFunc(s.GetGroup(0), hasSeveralSnapshots) })
+			if day < periodCount*daysPerPeriod {
+				s.addUsage(totals[day/daysPerPeriod])
+			}
 		}
 		s.SkipTime((daysPerPeriod + 1) * 24 * time.Hour)
 		s.WaitUntil("all surplus messages have expired", func() bool { return s.Checker.GetState(0).GetUsage().MessageCount == 0 })
-		// A leak would have more than doubled a size since the second period.
-		for name, size := range peaks[periodCount-1] {
-			s.t.Logf("%s: %d, %d, %d, %d, %d", name, peaks[0][name], peaks[1][name], peaks[2][name], peaks[3][name], size)
-			s.require(100*size <= (100+maxGrowthPercent)*peaks[1][name], "the peak of %s is %d in the last period, expected about the %d of the second", name, size, peaks[1][name])
+		// The first period fills the state. A leak would have more than doubled a size since the next two.
+		for name := range totals[periodCount-1] {
+			early, late := totals[1][name]+totals[2][name], totals[periodCount-2][name]+totals[periodCount-1][name]
+			s.t.Logf("%s: %d, %d", name, early, late)
+			s.require(100*late <= (100+maxGrowthPercent)*early, "the sum of %s is %d in the last two periods, expected about the %d of the second and third", name, late, early)
 		}
 	})
 }
