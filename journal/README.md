@@ -509,6 +509,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [One request, or one restart, exhausted the memory of all five nodes](rows-exceeded-memory.md)
 - [An entry loaded every row and value that it named](entry-load-budget.md)
 - [A stalled read of a row froze a node, or kept its callers](stalled-reads-of-rows.md)
+- [One outcome exceeded the 4 MiB of a stream's batch](outcome-above-a-stream-batch.md)
+- [The test of a steady state compared random peaks](level-off-test-compared-peaks.md)
 - [A migration skipped transactions whose deadline was extended](scan-and-extended-deadlines.md)
 - [A scanning waiter missed its message](scanning-waiter-misses-wake-up.md)
 - [A seal neither lasted nor caught its source](seal-lost-to-its-source.md)

@@ -290,3 +290,20 @@ func TestLongSearchesKeepTheOrderOfReceiversAndMessages(t *testing.T) {
 		}
 	}
 }
+
+// A batch of the outcome stream has at most 4 MiB, and an outcome may have an input and annotations beside its record.
+func TestAbortForAFullRecordFitsABatchOfTheStream(t *testing.T) {
+	const maxBlockBytes = 4<<20 - 256<<10
+	c := newOrderingCluster(t, 1)
+	c.completeWith()
+	address := keyspace.NewAddress(keyspace.Map, "name", "key")
+	c.states[0].shared.Data.Put(address, largeValue[:2000])
+	c.observeResult = func(result *Result) {
+		if len(result.EncodedBlock) > maxBlockBytes {
+			t.Errorf("the outcome has %d bytes, expected at most %d", len(result.EncodedBlock), maxBlockBytes)
+		}
+	}
+	c.startWithOperations("reader", repeatOperation(2200, progress.OperationRead, address)...)
+	c.runUntilIdle()
+	c.requireOutcome("reader", abortcode.LimitExceeded)
+}

@@ -32,8 +32,9 @@ const maxRecentRejections = 16
 
 const (
 	// maxMessageRecordBytes is the size up to which a record takes messages that the next step may reject.
-	maxMessageRecordBytes = 2 * limits.MaxRecordBytes
+	maxMessageRecordBytes = 3 * limits.MaxRecordBytes / 2
 	// maxUncheckedRecordBytes adds room for the other answers of a valid record, and for postponing MaxOperations messages.
+	// An abort keeps that record in its audit, which must fit the 4 MiB of a stream's batch together with the rest of the outcome.
 	maxUncheckedRecordBytes = maxMessageRecordBytes + 2*limits.MaxRecordBytes
 )
 
