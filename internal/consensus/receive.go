@@ -19,6 +19,10 @@ func (n *Node) receiveEnvelope(from platform.NodeID, payload []byte) {
 	if from.Slot < 0 || from.Slot >= platform.GroupSize || from == n.config.Self {
 		return
 	}
+	if len(payload) == 0 {
+		n.handlePartialMessage(from.Slot)
+		return
+	}
 	var envelope consensuspb.Envelope
 	if err := envelope.UnmarshalVTUnsafe(payload); err != nil || envelope.Version != protocolVersion || envelope.GroupDigest != n.groupDigest {
 		if peer := &n.peers[from.Slot]; !peer.hasSentInvalidMessage {
@@ -41,6 +45,19 @@ func (n *Node) receiveEnvelope(from platform.NodeID, payload []byte) {
 	case envelope.SnapshotReport != nil:
 		n.receiveSnapshotReport(envelope.SnapshotReport)
 	}
+}
+
+// handlePartialMessage stands in for the heartbeats that wait behind a large append on a slow link. It confirms no read and
+// grants no lease.
+func (n *Node) handlePartialMessage(slot int) {
+	leaderID := n.softState.Lead
+	if n.raft == nil || n.haltReason != "" || leaderID == raft.None || getSlot(leaderID) != slot {
+		return
+	}
+	n.recordLeaderContact(n.hardState.term)
+	// The leader only counts the sender of an outdated rejection as active. The response to a heartbeat would make it repeat the append.
+	rejection := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(n.identity.RaftId), Term: new(n.hardState.term), Reject: new(true)}
+	n.sendRaftMessage(rejection, []uint64{leaderID})
 }
 
 func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {

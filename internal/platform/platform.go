@@ -86,7 +86,7 @@ type Channel uint8
 
 // The channels between nodes.
 const (
-	ChannelConsensus  Channel = iota // Raft, recovery and membership, within a group.
+	ChannelConsensus  Channel = iota // Raft, recovery and membership, within a group. An empty message reports that a long one is arriving.
 	ChannelReplica                   // Statuses, probes and reads.
 	ChannelTransfer                  // Transfers of executables, within a group.
 	ChannelHistory                   // History backfill, within a group.

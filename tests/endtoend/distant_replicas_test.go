@@ -19,6 +19,24 @@ const siteDelay = 20 * time.Millisecond
 // siteLayout delays the connections between the distant slots of group 0 and its other slots.
 type siteLayout struct {
 	isDistant [platform.GroupSize]atomic.Bool
+	// isThrottled limits each direction of every connection to throttledBytesPerSecond.
+	isThrottled atomic.Bool
+}
+
+const throttledBytesPerSecond = 20_000
+
+type throttledConnection struct {
+	net.Conn
+	isThrottled *atomic.Bool
+}
+
+func (c throttledConnection) Read(buffer []byte) (int, error) {
+	if !c.isThrottled.Load() {
+		return c.Conn.Read(buffer)
+	}
+	byteCount, err := c.Conn.Read(buffer[:1000])
+	time.Sleep(time.Duration(byteCount) * time.Second / throttledBytesPerSecond)
+	return byteCount, err
 }
 
 func copyWithDelay(destination, source net.Conn, isDelayed func() bool) {
@@ -48,7 +66,7 @@ func copyWithDelay(destination, source net.Conn, isDelayed func() bool) {
 	}
 }
 
-func (h *harness) startDelayingProxy(targetAddress string, isDelayed func() bool) (address string) {
+func (h *harness) startDelayingProxy(targetAddress string, isThrottled *atomic.Bool, isDelayed func() bool) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	h.requireNoError(err)
 	h.Cleanup(func() { _ = listener.Close() })
@@ -63,8 +81,8 @@ func (h *harness) startDelayingProxy(targetAddress string, isDelayed func() bool
 				_ = accepted.Close()
 				continue
 			}
-			go copyWithDelay(target, accepted, isDelayed)
-			go copyWithDelay(accepted, target, isDelayed)
+			go copyWithDelay(target, throttledConnection{accepted, isThrottled}, isDelayed)
+			go copyWithDelay(accepted, throttledConnection{target, isThrottled}, isDelayed)
 		}
 	}()
 	return listener.Addr().String()
@@ -78,7 +96,7 @@ func (h *harness) routeThroughProxies() *siteLayout {
 	for _, node := range view.ListNodeIDs() {
 		for slot, addresses := range h.cluster.GetTopology().Groups[0].Nodes {
 			if slot != node.Slot {
-				addresses.Peer = h.startDelayingProxy(addresses.Peer, func() bool {
+				addresses.Peer = h.startDelayingProxy(addresses.Peer, &layout.isThrottled, func() bool {
 					return layout.isDistant[slot].Load() != layout.isDistant[node.Slot].Load()
 				})
 			}

@@ -237,8 +237,13 @@ func (l *link) reportDisconnect() {
 func (l *link) readFrames(source *connection) error {
 	reader := bufio.NewReaderSize(source.stream, bufferBytes)
 	header := make([]byte, frameHeaderBytes)
+	reportProgress := func(channel platform.Channel) {
+		if channel == platform.ChannelConsensus && source.ctx.Err() == nil && !l.transport.isBlocked(l.peer) {
+			l.transport.config.Deliver(l.peer, channel, nil, func() {})
+		}
+	}
 	for l.window.waitForSpace(source.ctx) {
-		received, err := readFrame(reader, header)
+		received, err := readFrame(reader, header, reportProgress)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -43,8 +44,9 @@ func computeChecksum(header, payload []byte) uint32 {
 	return crc32.Update(crc32.Checksum(header[:checksumOffset], castagnoliTable), castagnoliTable, payload)
 }
 
-// readFrame uses header as scratch space of frameHeaderBytes. The payload is newly allocated.
-func readFrame(reader io.Reader, header []byte) (message, error) {
+// readFrame uses header as scratch space of frameHeaderBytes. The payload is newly allocated. reportProgress is called
+// each progressInterval while the parts of a payload arrive.
+func readFrame(reader io.Reader, header []byte, reportProgress func(platform.Channel)) (message, error) {
 	if _, err := io.ReadFull(reader, header); err != nil {
 		return message{}, err
 	}
@@ -56,11 +58,33 @@ func readFrame(reader io.Reader, header []byte) (message, error) {
 		return message{}, newProtocolError("frame has channel %d, expected less than %d", channel, platform.ChannelCount)
 	}
 	payload := make([]byte, payloadBytes)
-	if _, err := io.ReadFull(reader, payload); err != nil {
+	if err := readPayload(reader, payload, func() { reportProgress(channel) }); err != nil {
 		return message{}, err
 	}
 	if actual, expected := computeChecksum(header, payload), binary.BigEndian.Uint32(header[checksumOffset:]); actual != expected {
 		return message{}, newProtocolError("frame has checksum %08x, expected %08x", actual, expected)
 	}
 	return message{channel: channel, payload: payload}, nil
+}
+
+// progressInterval equals the interval of the heartbeats, which wait behind the payload.
+const progressInterval = 100 * time.Millisecond
+
+func readPayload(reader io.Reader, payload []byte, reportProgress func()) error {
+	var lastReportTime time.Time
+	for len(payload) > 0 {
+		byteCount, err := reader.Read(payload)
+		payload = payload[byteCount:]
+		switch {
+		case len(payload) == 0:
+		case err != nil:
+			return err
+		case lastReportTime.IsZero():
+			lastReportTime = time.Now()
+		case time.Since(lastReportTime) >= progressInterval:
+			lastReportTime = time.Now()
+			reportProgress()
+		}
+	}
+	return nil
 }

@@ -40,7 +40,7 @@ func FuzzReadFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		var encoded []byte
 		for reader, header := bytes.NewReader(stream), make([]byte, frameHeaderBytes); ; {
-			received, err := readFrame(reader, header)
+			received, err := readFrame(reader, header, func(platform.Channel) {})
 			if err != nil {
 				return
 			}
