@@ -30,7 +30,7 @@ Rejected by argument: a priority for each transaction. Streams and the log are o
 | The load limit, with whole turns and requests that keep their turn for 1 s | Four local groups at 2,500/s, 85 slots each, a feed of 45 ms, 6,665 woken; one run each. Others' p99; duration | 1,326 ms; 1.4 s | 289 ms; 1.8 s |
 | The same | `TestWakeUpKeepsTheQueueOfAnEndpointShort`, longest latency in three seeds | 4.4-4.6 s | 0.85-0.92 s |
 | The least round trip of 10-20 s for the window | Active items in a saturated group. The latency was not measured by itself. | 5,000-6,700 | 4,100-4,300 |
-| Pacing a backlog of chunks, with the load limit | `TestKnownIssueBacklogOfAReturningGroupCausesRefusals`, refused starts | 11-13% in three seeds | None in seven of eight seeds, 10% in one |
+| Pacing a backlog of chunks, with the load limit | `TestBacklogOfAReturningGroupDelaysNoLocalTransaction`, refused starts | 11-13% in three seeds | None in seven of eight seeds, 10% in one |
 | Keeping it paced through a brief overload | That seed | 10% | 1.5% |
 | Four timers of a backlog per entry without a grant | `TestBurstOfSleepsDelaysNoOtherTransaction`, three seeds | 348-486 ms | 179-191 ms |
 | The steps of an entry that wakes over 1,024 are a backlog | `TestCommitWithManyPublicationsDelaysNoOtherTransaction`, two seeds | 872 ms, and a timeout | 165-170 ms |

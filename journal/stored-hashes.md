@@ -70,4 +70,4 @@ The removal gives back the 7 ms. It also moved three simulator runs, which had b
 |---|---|---|
 | Outage seed 633 | A deadline stayed deferred after its last inherited fetch had ended. | Fixed, with a unit test |
 | One slow log | The median rises by 5 ms in 1 of 8 seeds, and the limit is below 5 ms. | [Mostly chance](one-slow-log.md) |
-| A returning group's backlog | Up to 6 of 1,034 starts are refused in 2 of 6 seeds. Halving the backlog's share of an entry did not help. | The same |
+| A returning group's backlog | Up to 6 of 1,034 starts are refused in 2 of 6 seeds. Halving the backlog's share of an entry did not help. | [Fixed](backlog-recognized-late.md) |

@@ -89,6 +89,7 @@ func (b *Inbox) addChunk(chunk *enginepb.Chunk, now time.Duration) {
 	queue, messageCount := b.ensureQueue(int(chunk.Group)), countMessages(chunk)
 	queue.chunks.Push(queuedChunk{chunk, messageCount, now})
 	queue.messageCount += messageCount
+	queue.isBacklog = queue.isBacklog || queue.messageCount+queue.unappliedCount > b.scheduler.GetWindow()
 	b.queuedCount++
 }
 
@@ -128,7 +129,7 @@ func (b *Inbox) useSlots(queue *chunkQueue, slotCount int) (usedCount int) {
 // proposeNext proposes at least one chunk. A backlog gets entries of its own, so that the steps that it enables are known.
 func (b *Inbox) proposeNext(queue *chunkQueue) (messageCount int) {
 	previousCount, window := queue.messageCount, b.scheduler.GetWindow()
-	if previousCount+queue.unappliedCount <= window && !queue.isBacklog {
+	if !queue.isBacklog {
 		b.predictAnswers(queue.chunks.Peek().chunk)
 		b.proposeChunk(queue)
 		return previousCount - queue.messageCount

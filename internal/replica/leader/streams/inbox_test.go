@@ -46,6 +46,24 @@ func TestBacklogOfOneGroupDelaysNoOtherAndIsReported(t *testing.T) {
 	})
 }
 
+func TestBacklogIsPacedFromItsFirstDispatch(t *testing.T) {
+	const window = 128
+	queue, slots := proposals.NewQueue(&leadertest.ManualLoop{}, time.Millisecond), scheduler.New(0, window)
+	inbox := NewInbox(queue, slots, func(*enginepb.Chunk) {})
+	slots.NewFlow(scheduler.ClassStart, func(limit int) int { return limit }).AddItem()
+	slots.Dispatch(0, 0)
+	for _, chunkCount := range []int{window / 2, 10 * window} {
+		for range chunkCount {
+			inbox.addChunk(&enginepb.Chunk{Group: 1}, 0)
+		}
+		inbox.ProposeChunks()
+		slots.Dispatch(0, inbox.GetActiveCount())
+	}
+	if count := inbox.GetActiveCount(); count < window/2 || count > window*3/4 {
+		t.Errorf("a backlog occupies %d of %d slots beside clients, expected about 60%%", count, window)
+	}
+}
+
 func TestQueueDelayRefusesOnlyStartsThatNameItsGroup(t *testing.T) {
 	address := keyspace.NewAddress(keyspace.Counter, "balances", "account")
 	owner := keyspace.GetOwner(address, 2)

@@ -19,18 +19,18 @@ import (
 
 const ordinaryInterval, maxOrdinaryLatency = 3 * time.Millisecond, 180 * time.Millisecond
 
-// refusalError is the result of a load whose only violation is that some starts were refused as overloaded.
-type refusalError struct {
+// loadViolation is the result of a load with a start that was refused as overloaded, or a latency above maxLatency.
+type loadViolation struct {
 	refusalCount, startCount int
-	lastRefusal              *reprisev1.Error
+	latency, maxLatency      time.Duration
 }
 
-func (e *refusalError) Error() string {
-	return fmt.Sprintf("%d of %d starts were refused, the last with {%v}", e.refusalCount, e.startCount, e.lastRefusal)
+func (v *loadViolation) Error() string {
+	return fmt.Sprintf("%d of %d starts were refused and the longest latency is %v, expected none and at most %v", v.refusalCount, v.startCount, v.latency, v.maxLatency)
 }
 
-// runOrdinaryLoad starts one transaction in group 0 per interval, until isDone. It returns an error if one has taken over
-// maxLatency to commit, and otherwise a *refusalError if a start was refused. Any other failure of a start ends the test.
+// runOrdinaryLoad starts one transaction in group 0 per interval, until isDone. It returns nil or a *loadViolation. Any
+// other failure of a start ends the test.
 func (s *scenario) runOrdinaryLoad(interval, maxLatency time.Duration, isDone func() bool, instructions ...script.Instruction) error {
 	s.t.Helper()
 	var latencies []time.Duration
@@ -63,11 +63,8 @@ func (s *scenario) runOrdinaryLoad(interval, maxLatency time.Duration, isDone fu
 		s.require(failure.Code == rpc.Overloaded, "a start has failed with {%v}", failure)
 	}
 	s.t.Logf("the longest latency is %v", slices.Max(latencies))
-	if latency := slices.Max(latencies); latency > maxLatency {
-		return fmt.Errorf("an ordinary transaction has taken %v, expected at most %v", latency, maxLatency)
-	}
-	if len(failures) > 0 {
-		return &refusalError{len(failures), startCount, failures[len(failures)-1]}
+	if latency := slices.Max(latencies); latency > maxLatency || len(failures) > 0 {
+		return &loadViolation{len(failures), startCount, latency, maxLatency}
 	}
 	return nil
 }
@@ -126,21 +123,24 @@ func (s *scenario) runReturningGroup(commandDuration time.Duration) error {
 
 var returningGroupOptions = simulator.Options{GroupCount: 2, Settings: topology.Settings{MaxBacklog: 128}}
 
-func TestKnownIssueBacklogOfAReturningGroupCausesRefusals(t *testing.T) {
+func TestBacklogOfAReturningGroupDelaysNoLocalTransaction(t *testing.T) {
 	runSchedule(t, "", returningGroupOptions, func(s *scenario) {
 		startTime := s.World.Now()
-		err := s.runReturningGroup(ordinaryInterval / 6)
-		refusals, isRefusal := errors.AsType[*refusalError](err)
-		s.require(err == nil || isRefusal && refusals.refusalCount*100 < refusals.startCount, "%v; expected only refusals, of under 1%% of the starts", err)
+		testkit.RequireNoError(s.t, s.runReturningGroup(ordinaryInterval/6))
 		s.requireDurationSince(startTime, 10*time.Second)
-		testkit.ExpectFailure(s.t, err)
 	})
 }
 
 // The local transactions take 80% of the capacity of Apply. The least rate of the backlog then exceeds the rest.
 func TestKnownIssueBacklogDisplacesTheClientsOfABusyGroup(t *testing.T) {
 	runSchedule(t, "", returningGroupOptions, func(s *scenario) {
-		testkit.ExpectFailure(s.t, s.runReturningGroup(ordinaryInterval*2/5))
+		startTime := s.World.Now()
+		err := s.runReturningGroup(ordinaryInterval * 2 / 5)
+		if violation, exists := errors.AsType[*loadViolation](err); exists {
+			s.require(violation.refusalCount*2 < violation.startCount && violation.latency < 2*time.Second, "%v; the known limits are half of the starts and 2s", err)
+		}
+		s.requireDurationSince(startTime, 20*time.Second)
+		testkit.ExpectFailure(s.t, err)
 	})
 }
 
