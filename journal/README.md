@@ -633,3 +633,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A batch that a client could not decode stalled its stream](undecodable-batch-stalls-a-stream.md)
 - [Large appends on slow links caused endless elections](elections-on-slow-links.md)
 - [A returning group's backlog filled the window once](backlog-recognized-late.md)
+- [A leader whose disk stalled again and again kept leading](stalling-leader-disk.md)

@@ -15,7 +15,7 @@ and contracts took up to 6.6 s. Raft applies an entry only once the node's own c
 | The fastest write of each second, timed in the job, against the peers' | Replaced: see below. |
 | The fastest of the last eight writes, against the slower of a peer's last two | Chosen. It shares the handover for steal time (`scale-out.md`). |
 
-It does not notice a disk on which some writes are fast and most are slow.
+It did not notice [a disk that stalls repeatedly](stalling-leader-disk.md).
 
 ## Replicas on one machine
 

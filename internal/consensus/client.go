@@ -101,7 +101,8 @@ func (c *Client) GetStatus() Status {
 func (c *Client) GetLease() *platform.Lease { return c.view.lease }
 
 // GetWriteDurations returns the duration of the fastest of the last eight log writes, and of the slowest of the last
-// four, as of the last tick. Each is zero until it is measured.
+// four, as of the last tick. Each is zero until it is measured. Stalls that have taken half of the last 4 s raise the
+// first to their duration. Each stall raises the second for twice its duration.
 func (c *Client) GetWriteDurations() (shortest, latest time.Duration) {
 	return c.view.shortestWrite, c.view.latestWrite
 }

@@ -77,7 +77,7 @@ func (n *Node) buildView() nodeView {
 
 func (n *Node) takeTickSample() {
 	sample := &n.deliveries.sample
-	sample.shortestWrite, sample.latestWrite = n.getWriteDurations()
+	sample.shortestWrite, sample.latestWrite = n.writer.meter.getDurations(n.stage.Now())
 	sample.shortestRoundTrip = slices.Min(n.lease.roundTrips[:])
 	sample.wakeDelay, sample.successorSlots = n.wakes.getDelay(), n.getSuccessorSlots()
 	sample.isSendingSnapshot = len(n.snapshots.outgoing) > 0

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,8 +41,7 @@ type logWriter struct {
 	next    logWrite
 	// startTick is when the job of current was submitted.
 	startTick int
-	// durations holds those of the last writes, the latest first, and zeros until there have been that many.
-	durations [8]time.Duration
+	meter     writeMeter
 
 	durableState hardState
 	durableLast  logPosition
@@ -126,12 +124,6 @@ func (n *Node) submitWrite() {
 	})
 }
 
-// getWriteDurations implements Client.GetWriteDurations.
-func (n *Node) getWriteDurations() (shortest, latest time.Duration) {
-	durations := n.writer.durations[:]
-	return slices.Min(durations), slices.Max(durations[:4])
-}
-
 // storeDurably runs off the loop, and can be repeated after an error. It returns the log's last position.
 func (w *logWrite) storeDurably(config *Config, log *wal.Log, marker *marker) (last logPosition, err error) {
 	if w.identity != nil {
@@ -168,8 +160,7 @@ func (n *Node) finishWrite(last logPosition, duration time.Duration, err error) 
 	if w.fault != "" {
 		n.logger.Info("the log can be written again")
 	}
-	copy(w.durations[1:], w.durations[:])
-	w.durations[0] = duration
+	w.meter.recordWrite(n.stage.Now(), duration)
 	write := w.current
 	w.current, w.fault, w.durableState, w.durableLast = nil, "", write.hardState, last
 	n.checkFloor()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
@@ -190,6 +191,37 @@ func TestLeaderWithSlowDiskHandsOver(t *testing.T) {
 		elapsed := s.measureCommit(0)
 		s.require(elapsed < delay, "a commit takes %v while two followers need %v per write", elapsed, delay)
 	})
+}
+
+func TestLeaderWithRepeatedDiskStallsHandsOver(t *testing.T) {
+	for _, stallDuration := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond} {
+		runSchedule(t, stallDuration.String(), simulator.Options{}, func(s *scenario) {
+			leader := s.waitForSettledLeader()
+			term := leader.GetStatus().Term
+			setStealPercent(0, s.GetGroup(0)...)
+			runPhase := func(duration, logDelay time.Duration, nodes []*simulator.Node) {
+				for _, node := range nodes {
+					node.SetLogDelay(logDelay)
+				}
+				for range 5 {
+					s.submitOnce(leader, &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{newStart(s.newName("load", 0), 0)}})
+					s.World.RunFor(duration / 5)
+				}
+			}
+			runStalls := func(duration time.Duration, nodes ...*simulator.Node) {
+				for isDone := s.newTimeCondition(duration); !isDone(); {
+					runPhase(stallDuration, stallDuration, nodes)
+					runPhase(50*time.Millisecond, 0, nodes)
+				}
+			}
+			runStalls(stallDuration, leader)
+			s.World.RunFor(5 * time.Second)
+			runStalls(12*time.Second, s.GetGroup(0)...)
+			s.require(leader.GetStatus().Term == term, "the leader hands over after one stall, or to a peer with the same stalls")
+			runStalls(9*time.Second, leader)
+			s.require(s.WaitForLeader(0) != leader, "the leader has not handed over after 9 s of stalls")
+		})
+	}
 }
 
 // An idle group writes once per second, so a comparison of single writes finds a faster peer by chance.
