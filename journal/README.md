@@ -634,3 +634,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Large appends on slow links caused endless elections](elections-on-slow-links.md)
 - [A returning group's backlog filled the window once](backlog-recognized-late.md)
 - [A leader whose disk stalled again and again kept leading](stalling-leader-disk.md)
+- [One failed group stopped every writer of an `UnlockedMap` key](failed-group-stops-unlocked-writes.md)

@@ -23,7 +23,7 @@ A read samples a value without its position. A write therefore repeats the chang
 
 **Timestamps alone were wrong.** A home with a fast clock reports a commit whose `COMMIT` is still in transit. A write that a client starts after that report could get a lower
 timestamp at another home, and lose. A write now waits for a barrier to the other homes that have prepares on its key, as a credit does before it overflows. That costs one
-round trip, which all waiting writes share. While such a home is unreachable, the key's writers wait, as its readers do. The simulator did not catch the removal
+round trip, which all waiting writes share. While such a home is unreachable, the key's writers [wait for its lease](failed-group-stops-unlocked-writes.md). The simulator did not catch the removal
 of the barrier in a run of at most 200 seeds, so its planted bug uses the engine's random test.
 
 ## Measurements

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -85,6 +88,44 @@ func TestUnlockedMapHasTheValueOfTheLastCommitInEachGroup(t *testing.T) {
 	h.requireCommand(true, `"4-`, "map", "export", "positions")
 	h.requireCommand(true, "", "export", "0-0", "--output", exportPath)
 	requireCommand(t, true, "is verified", "verify", exportPath, "--executable", executable.path)
+}
+
+func TestFailedGroupStopsNoOtherWriterOfAnUnlockedMap(t *testing.T) {
+	t.Parallel()
+	c := startProgramCluster(t, buildTestProgram(t, "voyages", "").path, localcluster.Config{GroupCount: 2})
+	key := "hot"
+	for keyspace.GetOwner(keyspace.NewAddress(keyspace.Map, "positions", key), 2) != 0 {
+		key += "x"
+	}
+	writesByHome := map[int][]client.StartRequest{}
+	for index := range 8000 {
+		start := client.StartRequest{ID: fmt.Sprint("write-", index), Program: "report", Input: []string{key}}
+		home := c.client.GetHomeGroup(start.ID)
+		writesByHome[home] = append(writesByHome[home], start)
+	}
+	for _, start := range writesByHome[1] {
+		testkit.RequireNoError(t, c.client.StartAsync(c.ctx, start, func(client.WriteResult, error) {}))
+	}
+	// The first value shows that group 1 is committing, and the other writes are still in progress.
+	testkit.WaitUntil(t, "the key has a value", func() bool {
+		snapshot, err := c.client.Read(c.ctx, client.ReadKey{Map: "positions", Key: key})
+		return err == nil && strings.Contains(snapshot.Values[0].Value.String(), "write-")
+	})
+	for slot := range platform.GroupSize {
+		testkit.RequireNoError(t, c.nodes.Pause(platform.NodeID{Group: 1, Slot: slot}))
+	}
+	c.startAll(writesByHome[0][:20]...)
+	for _, outcome := range c.waitForAll(writesByHome[0][:20]...) {
+		c.requireCode(outcome, "")
+	}
+	for slot := range platform.GroupSize {
+		testkit.RequireNoError(t, c.nodes.Resume(platform.NodeID{Group: 1, Slot: slot}))
+	}
+	c.startAll(writesByHome[1]...)
+	for _, outcome := range c.waitForAll(writesByHome[1]...) {
+		c.requireCode(outcome, "")
+	}
+	c.writeHotKeys("last", []string{key}, 10, 10)
 }
 
 // BenchmarkHotMapKey measures the rate of transactions that each write the same key of an UnlockedMap, and for comparison that

@@ -6,10 +6,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/program/execution"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 )
 
 var latestValues = reprise.NewUnlockedMap[string, string]("latest")
@@ -23,6 +25,14 @@ func setLatestValues(tx *reprise.Tx, keys []string) (int, error) {
 
 // The time stands still and the clocks differ, so timestamps are often equal, and often contradict the order of arrival.
 func TestUnlockedWritesTakeEffectInTheOrderOfTheirCommits(t *testing.T) {
+	checkOrderOfUnlockedWrites(t, 1000, 20)
+}
+
+func TestUnlockedWritesKeepTheirOrderBeyondTheLease(t *testing.T) {
+	checkOrderOfUnlockedWrites(t, 4*exchange.WriteLease, 1)
+}
+
+func checkOrderOfUnlockedWrites(t *testing.T, maxClockJump int64, startsPerJump int) {
 	var tieCount, lateCount int
 	for seed := range uint64(40) {
 		c, random := newCluster(t, 3), rand.New(rand.NewPCG(seed, 0))
@@ -67,8 +77,8 @@ func TestUnlockedWritesTakeEffectInTheOrderOfTheirCommits(t *testing.T) {
 				c.runRound()
 				c.next[home].Terminations = append(c.next[home].Terminations, id)
 			}
-			if random.IntN(20) == 0 {
-				c.states[random.IntN(3)].shared.Root.Clock += random.Int64N(1000)
+			if random.IntN(startsPerJump) == 0 {
+				c.states[random.IntN(3)].shared.Root.Clock += random.Int64N(maxClockJump)
 			}
 			if random.IntN(2) == 0 {
 				c.isCutOff = map[int]bool{random.IntN(6): true}
@@ -86,4 +96,47 @@ func TestUnlockedWritesTakeEffectInTheOrderOfTheirCommits(t *testing.T) {
 	if tieCount == 0 || lateCount == 0 {
 		t.Errorf("%d writes have equal timestamps and %d arrive late, expected some of both", tieCount, lateCount)
 	}
+}
+
+func TestUnreachableHomeDelaysUnlockedWritesOnlyForItsLease(t *testing.T) {
+	c := newCluster(t, 3)
+	c.checksInvariants, c.runtime = true, execution.NewRuntime(reprise.NewProgram("set", setLatestValues))
+	key, address := "", []byte(nil)
+	for index := 0; address == nil || keyspace.GetOwner(address, 3) != 0; index++ {
+		key = fmt.Sprint(index)
+		address = keyspace.NewAddress(keyspace.Map, "latest", key)
+	}
+	startWrite := func(prefix string, home int) (id string) {
+		id = c.findKey(prefix, home)
+		c.startTransaction(id, "set", []string{key}, 0)
+		return id
+	}
+	requireState := func(isEnded bool, ids ...string) {
+		t.Helper()
+		c.runUntilIdle()
+		for _, id := range ids {
+			if code, exists := c.outcomes[id]; exists != isEnded || exists && code != "committed" {
+				t.Fatalf("%s has the outcome %q, expected a commit: %t", id, code, isEnded)
+			}
+		}
+	}
+	c.withholdDecisions = true
+	prepared := startWrite("prepared", 1)
+	for range 4 {
+		c.runRound()
+	}
+	c.isCutOff = map[int]bool{1: true}
+	early := []string{startWrite("early", 0), startWrite("early", 2)}
+	c.withholdDecisions = false
+	requireState(false, early...)
+	c.advanceTime(exchange.WriteLease*time.Microsecond + time.Millisecond)
+	requireState(true, early...)
+	requireState(true, startWrite("late", 0), startWrite("late", 2))
+
+	c.next[1].ReplayRequests = c.states[1].home.ListFinishedTransactions()
+	requireState(false, prepared)
+	c.isCutOff = nil
+	c.runRound()
+	requireState(true, prepared)
+	c.requireNoLeak()
 }

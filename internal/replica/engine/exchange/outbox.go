@@ -112,7 +112,7 @@ func (s *State) AcceptChunk(chunk *enginepb.Chunk) (content []byte) {
 		switch reader.Tag {
 		case chunkClockTag:
 			s.Root.Clock = max(s.Root.Clock, int64(reader.Number))
-			s.recordReceivedClock(int(chunk.Group), int64(reader.Number))
+			stream.ReceivedClock = int64(reader.Number)
 		case chunkFragmentTag:
 			var key chunkKey
 			s.fragments.Put(key.encodeKey(int(chunk.Group), chunk.Sequence), reader.Bytes)

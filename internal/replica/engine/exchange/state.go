@@ -35,9 +35,6 @@ type State struct {
 	listed           tables.Set[core.Reference]
 	diverted         tables.Set[divertedMessage]
 	divertedContents tables.NumberMap
-	// receivedClocks has the clock of the last chunk from each group since the state was loaded. It is not replicated, so
-	// Apply must not depend on it.
-	receivedClocks []int64
 
 	// The remaining fields are empty between entries. No record may point to any of them.
 	outgoing      []outgoingChunk

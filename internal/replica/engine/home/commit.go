@@ -74,6 +74,7 @@ func (s *State) finishTransaction(t *Transaction, step *progress.Step) {
 		}
 	}
 	s.recordMessageOwners(t, step.Effects, owners)
+	s.recordUnlockedWriteOwners(t, step.Effects, owners)
 	var awaitsStartChecks bool
 	t.Ending.Sequence, awaitsStartChecks = s.participant.PrepareLocal(&t.local)
 	if !awaitsStartChecks {
@@ -167,9 +168,13 @@ func (s *State) commitIfReady(t *Transaction) {
 		s.renewPositions(t)
 		return
 	}
+	timestamp := max(t.Ending.Timestamp, s.Root.Clock+1)
+	if s.awaitsWriteLeases(t, timestamp) {
+		return
+	}
 	s.stopWithdrawalTimer(t)
 	commit := s.exchange.NewMessage(exchange.KindCommit, t.Number)
-	commit.Timestamp = max(t.Ending.Timestamp, s.Root.Clock+1)
+	commit.Timestamp = timestamp
 	if len(t.Ending.MessageOwners) > 0 {
 		commit.StartTime = s.GetLatestTimerTime()
 	}

@@ -90,6 +90,7 @@ func (s *State) applyEffects(p *holds.Participation, commit *exchange.Message) {
 }
 
 func (s *State) discardEffects(p *holds.Participation) {
+	s.stopLeaseTimer(p)
 	s.channel.EndPreparedMessages(p, nil)
 	s.children.EndPreparedStarts(p.GetReference(), false)
 	for i := range p.Effects {

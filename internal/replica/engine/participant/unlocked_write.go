@@ -6,6 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
@@ -17,25 +18,42 @@ import (
 // clock. So State.lastWrites has the position of the present value only while transactions are prepared on its entry.
 // Stored values carry no timestamp, a deletion leaves nothing, and a settled state has no such rows to export.
 
-// awaitsEarlierWrites reports whether a write among effects must wait for a barrier, after which a timers.OverflowCheck fires.
+// awaitsEarlierWrites reports whether a write among effects must wait for a barrier, or for the end of an
+// exchange.WriteLease. A timers.OverflowCheck fires after the first of these.
 //
 // The home of a prepared write may have reported its commit, at a timestamp above this group's clock. A write that was
 // started after that report must get a higher one. That holds by itself for transactions of one home.
 func (s *State) awaitsEarlierWrites(p *holds.Participation, effects []progress.Effect) bool {
+	s.stopLeaseTimer(p)
 	for i := range effects {
 		if e := &effects[i]; len(e.GetWriterID()) > 0 {
 			if p.OverflowCheck.Clock == 0 {
 				p.OverflowCheck.Clock = s.Root.Clock
 			}
-			mayCommitBy := func(home int, timestamp int64) bool { return home != p.Home && s.exchange.MayCommitBy(home, timestamp) }
+			mayCommitBy := func(home int, clock int64) bool {
+				leaseEnd := min(clock, s.Root.Streams[home].ReceivedClock) + exchange.WriteLease
+				return home != p.Home && s.Root.Clock < leaseEnd && s.exchange.MayCommitBy(home, clock)
+			}
 			if prepared, exists := s.accounts.GetAccount(e.Address).FindBlockingPrepare(p.OverflowCheck.Clock, mayCommitBy); exists {
 				home, _ := core.SplitReference(prepared)
 				s.exchange.AwaitBarrier(home, p.OverflowCheck.Clock, timers.OverflowCheck, 0, p.GetReference())
+				s.timers.Insert(newLeaseTimer(p))
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func newLeaseTimer(p *holds.Participation) timers.Timer {
+	return timers.New(p.OverflowCheck.Clock+exchange.WriteLease, timers.OverflowCheck, 0, p.GetReference())
+}
+
+// stopLeaseTimer only saves work, because a needless timers.OverflowCheck has no effect.
+func (s *State) stopLeaseTimer(p *holds.Participation) {
+	if p.OverflowCheck.Clock != 0 {
+		s.timers.Delete(newLeaseTimer(p))
+	}
 }
 
 // applyWrite stores the value of change in a, unless a has that of a later write.
