@@ -22,6 +22,8 @@ run with half as many contracts on a busy machine took 28.7 s.
 The run was not repeated on a quiet machine, so the cause is not isolated. One group is near its capacity at that rate: on a busy machine it fell seconds behind before the followers had returned.
 At 15,000/s with 1 million suspended, one run on that busy machine met both limits, with 19.7 s and 101 ms.
 
+The simulator does not reproduce it. With `Apply` 55% busy, the longest latency during a catch-up was 32-53 ms, and 30-41 ms after a restart of all nodes. It has no shared cores and no cold caches.
+
 ## Not built
 
 | Option | Estimate |

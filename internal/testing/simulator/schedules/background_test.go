@@ -144,6 +144,28 @@ func TestKnownIssueBacklogDisplacesTheClientsOfABusyGroup(t *testing.T) {
 	})
 }
 
+// This is the benchmark's case "wake" at 1/45 of its rate: the ordinary load takes the measured 58% of the capacity of Apply,
+// and the burst is as much as 2.7 s of that load. The spare capacity is too small for both limits.
+func TestKnownIssueWakeUpExceedsTheSpareCapacity(t *testing.T) {
+	const maxLatency, maxDuration = 150 * time.Millisecond, 3 * time.Second
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		ids := s.startBurst(890, burstSubscription)
+		s.setApplyDurations(ordinaryInterval/2*58/100, 0)
+		testkit.RequireNoError(s.t, s.runOrdinaryLoad(ordinaryInterval, maxLatency, s.newTimeCondition(2*time.Second)))
+		startTime := s.World.Now()
+		s.Publish(newMessage(script.NewsTopic, burstKey, "publication"))
+		err := s.runOrdinaryLoad(ordinaryInterval, maxLatency, s.newOutcomeCondition(ids))
+		if violation, exists := errors.AsType[*loadViolation](err); exists {
+			s.require(violation.refusalCount == 0 && violation.latency < 500*time.Millisecond, "%v; the known limit is 500ms", err)
+		}
+		s.requireDurationSince(startTime, 4500*time.Millisecond)
+		if duration := s.World.Now() - startTime; duration > maxDuration {
+			err = errors.Join(err, fmt.Errorf("the wake-up has taken %v, expected at most %v", duration, maxDuration))
+		}
+		testkit.ExpectFailure(s.t, err)
+	})
+}
+
 func TestBurstOfSleepsDelaysNoOtherTransaction(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		ids := s.startBurst(2000, newSelect(time.Second))
