@@ -10,6 +10,9 @@ And contracts that were extended before the backup had every later payment held,
 **Fix.** A replaced deadline counts if and only if a restored group has replaced it after its time. The source stopped before that moment, so it cannot have reached a deadline that was still ahead.
 That needs one flag per extension, and no scan at the restore.
 
+A conversion between a restore and its release lost the deadline too, because format 5 exports only the one that a hold has moved. The import now derives it from the hold's remaining time and the backup's time.
+Only the finder's case, which needs the fourth release's executables, covers that.
+
 **Remains.** A deadline that fell into the downtime, and was then extended, causes a hold in a second lossy restore. That hold is needless, and loses nothing.
 
 **Tests.** `TestRestoreHoldsByTheDeadlineThatTheSourceHasHad`, on real processes. `TestMovedTransactionKeepsItsEarliestDeadline` had required the wrong rule, for an extension without any restore.

@@ -13,8 +13,7 @@ import (
 )
 
 func newRestoreSealCommand() *cobra.Command {
-	var stopsSource bool
-	var temporaryDirectory string
+	var options restore.SealOptions
 	command := &cobra.Command{
 		Use:   "seal PLAN",
 		Short: "Stop the source of a restore for good, and fix the archive's cut",
@@ -27,7 +26,7 @@ If the archive continues after the cut, it replays that part to find the aborts,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			source, err := restore.OpenPlan(command.Context(), arguments[0])
 			if err == nil {
-				err = source.Seal(command.Context(), stopsSource, temporaryDirectory)
+				err = source.Seal(command.Context(), options)
 			}
 			if err != nil {
 				return err
@@ -43,8 +42,9 @@ If the archive continues after the cut, it replays that part to find the aborts,
 			return nil
 		},
 	}
-	command.Flags().BoolVar(&stopsSource, "stop-source", false, "seal even if the archive has advanced in the last minute")
-	registerTemporaryDirectoryFlag(command, &temporaryDirectory)
+	command.Flags().BoolVar(&options.StopsSource, "stop-source", false, "seal even if the archive has advanced in the last minute")
+	command.Flags().BoolVar(&options.SkipsAborts, "skip-aborts", false, "do not read the log after the cut; the restore is then lossy, and undoes its aborts")
+	registerTemporaryDirectoryFlag(command, &options.TemporaryDirectory)
 	return command
 }
 

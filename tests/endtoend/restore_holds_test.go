@@ -3,6 +3,7 @@ package endtoend
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -13,8 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -147,6 +152,7 @@ func TestExactRestoreCommitsNothingThatTheSourceHasAborted(t *testing.T) {
 	d.requireCredit("staged", 1)
 	d.waitForArchive()
 	d.planRestore("The restore is exact", "--time", cutTime)
+	requireCommand(t, false, "--skip-aborts", "restore", "seal", d.getPlanPath(), "--stop-source", "--temp-dir", filepath.Join(t.TempDir(), "missing"))
 	requireCommand(t, true, "has aborted 5 transactions", "restore", "seal", d.getPlanPath(), "--stop-source")
 
 	// No client repeats a cancellation, and messages arrive that were too late in the source.
@@ -195,4 +201,84 @@ func TestOrphansGiveTheReplyToTheRetryThatWasProcessed(t *testing.T) {
 	if json.Unmarshal(output, &orphan) != nil || string(orphan.Body) != formatPayout("job") || string(orphan.Reply) != "1" {
 		t.Errorf("the orphans are %s, expected only the retry with its reply", output)
 	}
+}
+
+// findIDInGroup returns a transaction ID whose home is group.
+func (d *archiveDrill) findIDInGroup(prefix string, group int) string {
+	d.Helper()
+	shardMap, err := keyspace.DecodeShardMap(d.client.GetTopology().ShardMap)
+	d.requireNoError(err)
+	for index := 0; ; index++ {
+		if id := fmt.Sprint(prefix, index); shardMap.GetHome(id) == group {
+			return id
+		}
+	}
+}
+
+func TestRestoreKnowsTheAbortsOfAGroupThatWasAddedAfterTheCut(t *testing.T) {
+	t.Parallel()
+	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d.waitForArchive()
+	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
+	_, err := d.cluster.Resize(d.ctx, 2)
+	d.requireNoError(err)
+	d.connectClient(d.cluster.GetClientAddresses())
+	id := d.findIDInGroup("staged", 1)
+	d.startSettlement(id, 0)
+	d.selectMethod(id, "stage")
+	d.requireCommand(true, "", "tx", "cancel", id)
+	d.requireOutcome(id, "cancelled")
+	d.waitForArchive()
+	d.planRestore("", "--time", cutTime)
+	requireCommand(t, true, "has aborted 1 transactions", "restore", "seal", d.getPlanPath(), "--stop-source")
+
+	d.cluster.Stop()
+	for slot := range platform.GroupSize {
+		d.restoreNode(true, "Restored", 0, slot, filepath.Join(d.config.Directory, fmt.Sprint("node-0-", slot), "data"))
+	}
+	d.harness, _ = startConfiguredCluster(t, d.config)
+	d.startSettlement(id, 0)
+	d.selectMethod(id, "stage")
+	d.selectMethod(id, "ledger")
+	d.waitUntil("the second stage is quarantined", func() bool {
+		items, err := d.client.ListQuarantine(d.ctx)
+		return err == nil && len(items) == 1
+	})
+	d.requireCredit(id, 1)
+}
+
+func TestUndoneAbortKeepsTheHoldOfADismissedPayment(t *testing.T) {
+	t.Parallel()
+	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d.startSettlement("mistake", 0)
+	d.waitForArchive()
+	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
+	d.selectMethod("mistake", "advance")
+	d.waitUntil("the bank has paid", func() bool { payments, _ := d.bank.listPayments(); return len(payments) == 1 })
+	d.requireCommand(true, "", "tx", "terminate", "mistake")
+	d.requireOutcome("mistake", "terminated")
+	d.waitForArchive()
+	d.planRestore("The restore is lossy", "--time", cutTime)
+	requireCommand(t, true, "has aborted 1 transactions", "restore", "seal", d.getPlanPath(), "--stop-source")
+	d.startRestoredCluster()
+
+	// Neither of two concurrent releases may leave the rest to the other.
+	processed, _ := d.bank.listPayments()
+	processed[0].Dismiss, processed[0].Transaction = true, "mistake"
+	var releases errgroup.Group
+	for endpoint, list := range map[string][]client.ProcessedRequest{"bank": processed, "wire": nil} {
+		releases.Go(func() error {
+			_, err := d.client.ReleaseEndpoint(d.ctx, endpoint, list, d.stopTime)
+			return err
+		})
+	}
+	d.requireNoError(releases.Wait())
+	statuses, err := d.client.GetRestoreStatus(d.ctx)
+	d.requireNoError(err)
+	if held := statuses[0].HeldEndpoints; len(held) > 0 {
+		t.Fatalf("the endpoints %v are held after both releases, expected none", held)
+	}
+	d.requireCommand(true, "", "quarantine", "release", "mistake")
+	d.selectMethod("mistake", "advance")
+	d.waitForHeldRequests(1)
 }

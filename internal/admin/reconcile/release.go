@@ -105,24 +105,29 @@ func (r *release) runSteps(ctx context.Context, processed []ProcessedRequest) er
 	if err := r.recordOrphans(ctx, final.dismissed); err != nil || r.keepsHold {
 		return err
 	}
-	return r.endHolds(ctx, heldEndpoints)
+	return r.endHolds(ctx)
 }
 
 // endHolds releases r.endpoint together with the other reconciled ones. Until every endpoint is reconciled, any held request
 // may belong to a transaction that has taken another path in the source, and has paid through another endpoint.
-func (r *release) endHolds(ctx context.Context, heldEndpoints []*reprisev1.HeldEndpoint) error {
-	var released, remaining []string
-	for _, held := range heldEndpoints {
-		if held.Name == r.endpoint || held.IsReconciled && !r.ignoresOtherEndpoints {
-			released = append(released, held.Name)
-		} else {
-			remaining = append(remaining, held.Name)
-		}
-	}
+func (r *release) endHolds(ctx context.Context) error {
 	update := &reprisev1.UpdateRestoreRequest{ComparedEndpoint: r.endpoint, IsReconciled: true, SourceStopTimeMicros: r.sourceStopTime.UnixMicro()}
 	if !r.WasReleased {
 		if err := r.cluster.UpdateGroups(ctx, update); err != nil {
 			return err
+		}
+	}
+	// Of concurrent releases, at least the last one reads all marks.
+	statuses, err := GetStatuses(ctx, r.cluster)
+	if err != nil {
+		return err
+	}
+	var released, remaining []string
+	for _, held := range ListHeldEndpoints(statuses) {
+		if held.Name == r.endpoint || held.IsReconciled && !r.ignoresOtherEndpoints {
+			released = append(released, held.Name)
+		} else {
+			remaining = append(remaining, held.Name)
 		}
 	}
 	if len(remaining) > 0 && !r.ignoresOtherEndpoints {

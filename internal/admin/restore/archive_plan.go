@@ -171,9 +171,18 @@ func (s *ArchiveSource) LoadSeal() error {
 	return s.decodePlan(encoded)
 }
 
-// Seal stops the source for good, and fixes the cut. Unless stopsSource is set, it refuses a source that may be running.
-// It can be interrupted and repeated. temporaryDirectory is as for ListOrphans.
-func (s *ArchiveSource) Seal(ctx context.Context, stopsSource bool, temporaryDirectory string) error {
+// SealOptions are the choices of the operator.
+type SealOptions struct {
+	// StopsSource accepts a source that may be running.
+	StopsSource bool
+	// SkipsAborts leaves the log after the cut unread, which makes the restore lossy.
+	SkipsAborts bool
+	// TemporaryDirectory is as for ListOrphans.
+	TemporaryDirectory string
+}
+
+// Seal stops the source for good, and fixes the cut. It can be interrupted and repeated.
+func (s *ArchiveSource) Seal(ctx context.Context, options SealOptions) error {
 	if s.plan.IsRehearsal {
 		return errors.New("the plan is a rehearsal, which needs no seal and leaves its source running")
 	}
@@ -184,7 +193,7 @@ func (s *ArchiveSource) Seal(ctx context.Context, stopsSource bool, temporaryDir
 	if err := s.selectCut(); err != nil {
 		return err
 	}
-	if age := time.Since(time.UnixMicro(s.plan.Cut.LastUploadTime)); age < minSourceIdleTime && !stopsSource {
+	if age := time.Since(time.UnixMicro(s.plan.Cut.LastUploadTime)); age < minSourceIdleTime && !options.StopsSource {
 		return fmt.Errorf("the archive has advanced %v ago, so its cluster may be running; pass --stop-source to stop it for good", max(0, age).Round(time.Second))
 	}
 	if err := archive.CheckStore(s.store); err != nil {
@@ -202,7 +211,7 @@ func (s *ArchiveSource) Seal(ctx context.Context, stopsSource bool, temporaryDir
 	if err := s.checkRevocations(); err != nil {
 		return err
 	}
-	if err := s.findAborts(ctx, temporaryDirectory); err != nil {
+	if err := s.findAborts(ctx, options); err != nil {
 		return err
 	}
 	encoded, err := json.Marshal(s.plan)

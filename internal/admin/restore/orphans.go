@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -15,7 +13,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
-	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
@@ -38,42 +35,15 @@ func (s *ArchiveSource) ListOrphans(ctx context.Context, endpoint, temporaryDire
 			list.BeginGroup(state)
 			return nil
 		}
-		err := s.replayAfterCut(ctx, group, temporaryDirectory, beginGroup, func(index uint64, entry *enginepb.Entry, result *engine.Result) {
+		addEntry := func(index uint64, entry *enginepb.Entry, result *engine.Result) {
 			list.AddEntry(entry, result, index <= s.plan.Cut.Groups[group].LastClaimIndex)
-		})
+		}
+		err := s.replayAfterCut(ctx, group, temporaryDirectory, replayVisitor{visitCut: beginGroup, visitEntry: addEntry})
 		if err != nil {
 			return nil, fmt.Errorf("%w; get the list from the service", err)
 		}
 	}
 	return append(list.Requests, list.Aborts...), nil
-}
-
-// replayAfterCut passes the state of group at the cut to begin, and each later entry of the archive to visit.
-func (s *ArchiveSource) replayAfterCut(
-	ctx context.Context, group int, temporaryDirectory string,
-	begin func(*engine.State) error, visit func(uint64, *enginepb.Entry, *engine.Result),
-) error {
-	source, selection := s.getSourceGroup(group), s.plan.Cut.Groups[group]
-	snapshot, err := source.ReadSnapshot(selection.SnapshotNumber)
-	if err != nil {
-		return err
-	}
-	tail, _, err := source.ReadTail()
-	if err != nil {
-		return err
-	}
-	workingDirectory, err := os.MkdirTemp(temporaryDirectory, "reprise-replay-")
-	if err != nil {
-		return err
-	}
-	err = s.replayToCut(ctx, source, snapshot, workingDirectory, func([]byte) {}, func(replay *replica.LogReplay) error {
-		if err := begin(replay.GetState()); err != nil {
-			return err
-		}
-		entries := entryRange{selection.LastSequence, tail.GetSequence(), selection.Point.Index + 1, tail.GetLastIndex()}
-		return entries.replayEntries(ctx, source, replay, visit)
-	})
-	return errors.Join(err, os.RemoveAll(workingDirectory))
 }
 
 // OrphanList collects the requests to one endpoint from the logs after a cut.

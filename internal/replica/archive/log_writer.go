@@ -27,7 +27,7 @@ var (
 
 // markLostLog makes an error about an object match errLostLog.
 func markLostLog(err error) error {
-	if isDamage(err) {
+	if IsDamage(err) {
 		return fmt.Errorf("%w: %w", errLostLog, err)
 	}
 	return err

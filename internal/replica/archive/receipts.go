@@ -59,7 +59,7 @@ func (g Group) checkReceipt(header *Header) (exists bool, err error) {
 		return false, nil
 	case err == nil && !bytes.Equal(stored, encodeReceipt(header)):
 		return true, markLostLog(newDamageError("the archive's object %s has replaced a lost one", g.getSegmentName(header.Sequence)))
-	case isDamage(err): // The name suffices for a restore.
+	case IsDamage(err): // The name suffices for a restore.
 		return true, nil
 	default:
 		return true, err

@@ -49,7 +49,7 @@ func (t Timeline) UpdateRevocations(merge func(stored []byte) []byte) error {
 		lastNumber := slices.Max(numbers)
 		name, receiptName := t.getRevocationNames(lastNumber)
 		stored, err := readChecksummed(t.Store, name)
-		if err != nil && !isDamage(err) {
+		if err != nil && !IsDamage(err) {
 			return err
 		}
 		if merged := merge(stored); err != nil || !bytes.Equal(merged, stored) {

@@ -40,7 +40,7 @@ func (t Timeline) checkSealMark() error {
 		return SealError{string(successor)}
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	case isDamage(err):
+	case IsDamage(err):
 		return SealError{"unknown"}
 	default:
 		return err

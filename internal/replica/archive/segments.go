@@ -183,7 +183,7 @@ func (g Group) searchSegments(firstSequence, lastSequence uint64, condition func
 			header, readErr := g.readHeader(firstSequence + uint64(offset) + skippedCount)
 			if readErr == nil {
 				return condition(header)
-			} else if !isDamage(readErr) {
+			} else if !IsDamage(readErr) {
 				err = readErr
 			}
 		}
@@ -192,7 +192,7 @@ func (g Group) searchSegments(firstSequence, lastSequence uint64, condition func
 	return firstSequence + uint64(offset), err
 }
 
-// isDamage reports whether err concerns one object, and not the access to the store.
-func isDamage(err error) bool {
+// IsDamage reports whether err concerns one object, and not the access to the store.
+func IsDamage(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, platform.ErrCorrupt)
 }

@@ -144,7 +144,7 @@ func (u *snapshotUploader) verifyObjects(log logStatus, retentionInterval time.D
 		objects, err := u.Group.checkLatestObjects(log.sequence)
 		for _, executable := range required {
 			objects = append(objects, u.Group.newExecutableObject(executable))
-			if missing := checkObject(u.Group.Store, u.Group.getExecutableName(executable.Digest)); isDamage(missing) {
+			if missing := checkObject(u.Group.Store, u.Group.getExecutableName(executable.Digest)); IsDamage(missing) {
 				if err := u.Group.ensureExecutable(u.FileSystem, executable); err != nil {
 					executableLoss = fmt.Errorf("a restore would fail: %w: %w", missing, err)
 				}
@@ -156,13 +156,13 @@ func (u *snapshotUploader) verifyObjects(log logStatus, retentionInterval time.D
 		return func() {
 			now := u.Loop.Now()
 			u.isBusy, u.nextVerificationTime, u.executableLoss = false, now+max(interval, verificationPauseFactor*(now-startTime)), executableLoss
-			if isDamage(err) && u.loss == nil {
+			if IsDamage(err) && u.loss == nil {
 				u.Logger.Warn("the archive has lost or damaged an object, which a new snapshot replaces; no rule of the store may expire objects", "error", err)
 			}
-			if err == nil || isDamage(err) {
+			if err == nil || IsDamage(err) {
 				u.loss = err
 			}
-			if peerErr == nil || isDamage(peerErr) {
+			if peerErr == nil || IsDamage(peerErr) {
 				u.peerLoss = peerErr
 			}
 		}

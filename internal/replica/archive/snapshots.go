@@ -62,7 +62,7 @@ func (g Group) FindSnapshot(condition func(*Point) bool) (found *Snapshot, err e
 	for position := len(numbers) - 1; err == nil && len(numbers) > 0; position = len(numbers) / 2 {
 		snapshot, readErr := g.ReadSnapshot(numbers[position])
 		switch {
-		case isDamage(readErr): // An earlier one can replace it, with more of the log.
+		case IsDamage(readErr): // An earlier one can replace it, with more of the log.
 			numbers = append(numbers[:position], numbers[position+1:]...)
 		case readErr != nil:
 			err = readErr

@@ -131,7 +131,7 @@ func (s *timelineScan) addGroup(group Group) error {
 	for ; err == nil && scan.lastSequence >= scan.firstSequence; scan.lastSequence-- {
 		var header *Header
 		header, err = group.readHeader(scan.lastSequence)
-		if isDamage(err) {
+		if IsDamage(err) {
 			scan.damage, err = err, nil
 		} else if err == nil && header.Successor == "" {
 			scan.tail = header
@@ -161,7 +161,7 @@ func (s *timelineScan) findCut(maxTime int64) (Cut, error) {
 			var earlier []*Point
 			for count := 0; count < segmentCount && nextSequences[number] >= group.firstSequence; count++ {
 				header, err := group.readHeader(nextSequences[number])
-				if isDamage(err) {
+				if IsDamage(err) {
 					group.damage = err
 				} else if err != nil {
 					return nil, err

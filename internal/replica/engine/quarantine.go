@@ -31,6 +31,8 @@ func (s *State) CheckRelease(release *enginepb.QuarantineRelease) error {
 		return errors.New("its shard is moving; repeat the call")
 	case id != "" && !s.home.IsTransactionQuarantined(id):
 		return fmt.Errorf("transaction %q %w", id, ErrNotQuarantined)
+	case id != "" && s.home.IsRevokingPrepares(id):
+		return errors.New("another group has not yet undone its prepare; repeat the call")
 	case id == "" && !s.participant.IsKeyQuarantined(release.Address):
 		return fmt.Errorf("%s %w", core.DescribeAddress(release.Address), ErrNotQuarantined)
 	case id == "" && !release.KeepsValue:

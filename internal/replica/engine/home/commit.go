@@ -151,7 +151,7 @@ func (t *Transaction) removeAwaited(group int) {
 // keys can miss a decided commit. The timestamp is above its clock, and thus above that of every read that it has
 // completed, and is at least that of each prepare.
 func (s *State) commitIfReady(t *Transaction) {
-	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) {
+	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) || s.quarantineUndoneAbort(t) {
 		return
 	}
 	if failure, isWaiting := s.participant.CheckLocal(&t.local); isWaiting {

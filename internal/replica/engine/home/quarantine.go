@@ -29,9 +29,9 @@ func (s *State) markQuarantined(t *Transaction) {
 	s.quarantined.Insert(t.Number)
 }
 
-// quarantineUndoneAbort reports whether it has quarantined t, because step would commit what the source of a restore has aborted.
-func (s *State) quarantineUndoneAbort(t *Transaction, step *progress.Step) bool {
-	if s.Root.Restoration == nil || len(step.Completion) == 0 || len(step.ErrorCode) > 0 {
+// quarantineUndoneAbort reports whether it has quarantined t, because it is about to commit what the source of a restore has aborted.
+func (s *State) quarantineUndoneAbort(t *Transaction) bool {
+	if s.Root.Restoration == nil {
 		return false
 	}
 	stageCount, isAborted := s.restoration.FindSourceAbort(t.Id)
@@ -105,6 +105,13 @@ func (s *State) GetQuarantinedTransactionCount() int { return s.quarantined.GetC
 func (s *State) IsTransactionQuarantined(id string) bool {
 	number, isOpen := s.FindTransactionNumber(id)
 	return isOpen && (s.quarantined.Contains(number) || s.restoration.HasSourceAborted(id))
+}
+
+// IsRevokingPrepares reports whether the open transaction with the given id is held, and cannot prepare again yet.
+func (s *State) IsRevokingPrepares(id string) bool {
+	number, _ := s.FindTransactionNumber(id)
+	t := s.FindTransaction(number)
+	return t.IsHeld() && len(t.Ending.Awaited) > 0
 }
 
 // ReleaseQuarantinedTransaction lets the quarantined transaction with the given id run on.

@@ -204,7 +204,16 @@ func (s *State) continueDeadline(t *Transaction, pending *enginepb.PendingOperat
 // importRestoreHolds treats a restore of format version 2 to 4 as unfinished while a transaction is open that its source
 // may have run. The policies of those versions have no equivalent, so the operator must release each endpoint.
 func (s *State) importRestoreHolds(t *Transaction, row *exportpb.Transaction) {
-	if s.Root.Restoration == nil || !row.MayHaveRunInSource {
+	if s.Root.Restoration == nil {
+		return
+	}
+	// Format version 5 exports only the deadline that a hold has moved. The hold began after the timers had stopped.
+	if hold := t.findRestoreHold(); hold != nil && row.EarliestDeadline == 0 && len(s.Root.Restoration.HeldEndpoints) > 0 {
+		if earliest := s.Root.Restoration.BackupTime + hold.DeadlineDelay; t.HasDeadline() && earliest < t.GetDeadline() {
+			t.DeadlineExtensions = []*enginepb.DeadlineExtension{{PreviousDeadline: earliest, WasOverdueAfterRestore: true}}
+		}
+	}
+	if !row.MayHaveRunInSource {
 		return
 	}
 	s.restoration.HoldNewEndpoints(nil, s.Root.Configuration)

@@ -146,9 +146,6 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.failTransaction(t, cause.Code, cause.Message)
 		return
 	}
-	if s.quarantineUndoneAbort(t, step) {
-		return
-	}
 	t.UnconsumedAnswerCount = 0
 	if t.OperationCount == 0 {
 		t.UsesFetchIds = step.HasFetchIDs

@@ -3,7 +3,7 @@ package restoration
 // SourceAbort is a transaction whose abort the source has reported after the cut.
 type SourceAbort struct {
 	ID string `json:"id"`
-	// StageCount is the number of its committed stages, or zero if the cut has them all.
+	// StageCount is the number of its committed stages.
 	StageCount uint32 `json:"stage_count,omitempty"`
 }
 

@@ -43,9 +43,7 @@ func (s *State) UpdateSourceRequests(update *enginepb.RestoreUpdate) {
 		s.orphans.Insert(newTextItem(orphan.IdempotencyKey, orphan.BodyHash))
 	}
 	for _, id := range update.HeldIds {
-		if !s.HasSourceAborted(id) {
-			s.heldIDs.Insert(newTextItem(id, 0))
-		}
+		s.heldIDs.Insert(newTextItem(id, 0))
 	}
 	// The source cannot have stopped in the future, and such a time would hold the requests of new transactions.
 	s.Root.Restoration.SourceStopTime = max(s.Root.Restoration.SourceStopTime, min(update.SourceStopTime, s.Root.Time))
@@ -92,5 +90,5 @@ func (s *State) HasOtherOrphan(key string, body []byte) bool {
 	return slices.ContainsFunc(listBodyHashes(&s.orphans, key), func(bodyHash uint64) bool { return bodyHash != signing.HashBody(body) })
 }
 
-// GetHeldIDCount counts the IDs for which IsIDHeld is true.
-func (s *State) GetHeldIDCount() int { return s.heldIDs.GetCount() + s.sourceAborts.GetCount() }
+// GetHeldIDCount returns a lower bound of the IDs for which IsIDHeld is true. A release usually dismisses the source's aborts too.
+func (s *State) GetHeldIDCount() int { return max(s.heldIDs.GetCount(), s.sourceAborts.GetCount()) }

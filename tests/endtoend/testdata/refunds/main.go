@@ -26,6 +26,9 @@ func settleJob(tx *reprise.Tx, job string) (result struct{}, err error) {
 		_, err = bank.Fetch(tx, payout{job})
 	case "wire":
 		_, err = wire.Fetch(tx, payout{job})
+	case "advance":
+		_, err = bank.Fetch(tx, payout{job})
+		methods.Key(tx.ID()).Receive(tx)
 	case "retry":
 		named := bank.WithRequestID(job)
 		if _, err = named.WithTimeout(3*time.Second).Fetch(tx, payout{"throttled"}); errors.Is(err, reprise.ErrFetchFailed) {
