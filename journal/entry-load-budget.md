@@ -39,5 +39,9 @@ large values under its prefix, because the entry no longer keeps them all.
 **Still long, in bounded memory.** A commit is atomic, so its entry reads each value that it replaces, for the state hash. Deleting 8,000 values of 60 kB in one transaction held up a group
 for 5.7 s on an overloaded machine.
 
+**Still unbounded.** A move exports a shard in one entry, and the resumption of a restore converts all new cutoffs in one. Refusing a large shard was considered: it would block the resize
+instead, and measure that shard at each retry. The README lists both.
+
 **Tests.** `TestStepThatReadsManyLargeValuesNeedsLittleMemory` on real processes, where the peak now grows by under 20 MiB. `load_budget_test.go` and `resumed_bytes_test.go` in the engine. The random steps and
-the reference model of waits also run with a budget of eight records.
+the reference model of waits also run with a budget of eight records, and 250 seeds of the simulator passed once with it.
+`TestShortCommandsReachManyLargeRows` takes the inbox and the parts of a call through real processes, but does not measure their memory.

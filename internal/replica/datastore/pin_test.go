@@ -223,3 +223,55 @@ func TestPinnedShardsNeedNoRead(t *testing.T) {
 		t.Fatalf("the cache has %d bytes after all releases, expected at most %d", size, f.config.CacheBytes)
 	}
 }
+
+// storeLargeValues writes values of 64 KiB that are no longer cached.
+func (f *fixture) storeLargeValues(count int) (addresses [][]byte, value []byte) {
+	addresses, value = listAddresses(count), make([]byte, 64<<10)
+	for _, address := range addresses {
+		f.machine.Call(func() { f.store.Put(address, value) })
+		f.world.RunFor(time.Second)
+	}
+	return addresses, value
+}
+
+func TestPinOfAnEntryIsBoundedInBytes(t *testing.T) {
+	f := newFixture(t, 1, false)
+	addresses, value := f.storeLargeValues(4 * maxPinnedBytes / (64 << 10))
+	requireSmallCache := func() {
+		if size := f.store.cache.items.GetSizeBytes(); size > 2*maxPinnedBytes {
+			t.Fatalf("the cache has %d bytes, expected at most %d", size, 2*maxPinnedBytes)
+		}
+	}
+	isLoaded, shards := false, &keyspace.ShardSet{}
+	f.machine.Call(func() { f.store.Pin(addresses, func() { isLoaded = true }) })
+	f.world.RunFor(time.Minute)
+	for _, address := range addresses {
+		requireSmallCache()
+		if !isLoaded || !bytes.Equal(f.store.View(address), value) {
+			t.Fatalf("after a Pin with isLoaded=%t, the value of %q differs", isLoaded, address)
+		}
+		shards.Add(keyspace.GetShard(address))
+	}
+
+	// A move takes a value that its pin lacks for an absent one.
+	f.machine.Call(func() { f.store.PinShards(shards, func() {}) })
+	f.world.RunFor(time.Minute)
+	if count := len(f.store.ListAddresses(shards)); count != len(addresses) {
+		t.Errorf("the pinned shards have %d values, expected %d", count, len(addresses))
+	}
+}
+
+func TestLargeValuesEvictEnoughSmallOnes(t *testing.T) {
+	f := newFixture(t, 1, false)
+	addresses, _ := f.storeLargeValues(200)
+	f.store.cache.maxBytes = 2 << 20
+	for number := 0; !f.store.cache.isFull(); number++ {
+		f.store.View(getAddress(len(addresses) + number))
+	}
+	for _, address := range addresses {
+		f.store.View(address)
+		if size := f.store.cache.items.GetSizeBytes(); size > 2*f.store.cache.maxBytes {
+			t.Fatalf("the cache has %d bytes, expected about %d", size, f.store.cache.maxBytes)
+		}
+	}
+}

@@ -392,6 +392,18 @@ func TestExportReturnsTheValuesAtItsTimestamp(t *testing.T) {
 	}
 }
 
+func TestExportFailsWithoutThePreviousValueOfAChange(t *testing.T) {
+	f := newFixture(t)
+	g := &f.groups[0]
+	g.server.OpenExport(1, keyspace.NewAddress(keyspace.Map, ""), func(int64, *request.Error) {})
+	g.server.HandleApplied([]engine.Change{{Address: keyspace.NewAddress(keyspace.Map, "values", "key"), Timestamp: 16, LacksPreviousValue: true}})
+	g.server.ReadExport(1, 15, datastore.ScanPosition{}, func(_ *ExportPage, err *request.Error) { f.err = err })
+	f.world.RunFor(time.Second)
+	if f.err == nil {
+		t.Error("the export has succeeded, although it lacks a value at its timestamp")
+	}
+}
+
 // All entries are in one shard, and each write follows the sample. Those at timestamp 16 must not be exported.
 func TestExportOfAMapSplitsAShardIntoPagesAtOneTimestamp(t *testing.T) {
 	const entryCount, shard = 200, 7

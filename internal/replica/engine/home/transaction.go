@@ -96,7 +96,7 @@ func (t *Transaction) GetRowBytes() int {
 	for _, pending := range t.Pending {
 		byteCount += len(pending.Body)
 	}
-	return byteCount + holds.RowItemBytes*(len(t.Pending)+len(t.SentRequests)+len(t.TopicCursors))
+	return byteCount + holds.RowItemBytes*(len(t.Pending)+len(t.SentRequests)+len(t.TopicCursors)+len(t.DeadlineExtensions))
 }
 
 // MayReceive reports whether the program of t, or that of a later stage, can still receive a message.

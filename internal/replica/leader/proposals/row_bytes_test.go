@@ -17,3 +17,14 @@ func TestEntryIsSealedByTheRowsThatItsCommandsLoad(t *testing.T) {
 		t.Errorf("six commands are in %d entries, expected 3", entryCount)
 	}
 }
+
+func TestRowCountsOncePerEntry(t *testing.T) {
+	q := NewQueue(&leadertest.ManualLoop{}, time.Millisecond)
+	for _, transaction := range []uint64{1, 1, 1, 2, 1, 1, 3, 4} {
+		q.ReserveEntry(1)
+		q.AddRow(transaction, maxEntryRowBytes/2)
+	}
+	if entryCount := len(takeEntries(q)); entryCount != 3 {
+		t.Errorf("the commands are in %d entries, expected 3", entryCount)
+	}
+}
