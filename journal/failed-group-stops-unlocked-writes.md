@@ -16,7 +16,7 @@ Found by an independent test, by a model.
 The owner stops waiting once its own clock is 3 s above the last one that it has received from that home. Both compare only hybrid logical clocks.
 
 **Tests.** `TestFailedGroupStopsNoOtherWriterOfAnUnlockedMap` on real processes, `TestUnreachableHomeDelaysUnlockedWritesOnlyForItsLease`, and `TestUnlockedWritesKeepTheirOrderBeyondTheLease`.
-The last one missed the removal of the home's check until the clocks jumped at every start.
+The first passed without the fix until it waited for a read to block. The last one missed the removal of the home's check until the clocks jumped at every start.
 
 **Cost.** Three fields of format 6, and a timer for each waiting write; the rate of a hot key was not measured again. Writers wait up to 3 s at the beginning of an outage. A write that is decided over 3 s after
 its `PREPARE` needs one more round trip, and so a reachable owner. While that round trip exceeds 3 s, it stays undecided.

@@ -13,6 +13,8 @@ A model went through the open rows of [the review of replaced tests](review-of-r
 | `TestLastingScanOfFetchesLimitsStarts` | It tested a gauge that is gone (982ac2ee). `TestInheritedFetchesToAFailingEndpointRefuseNoStart` requires the opposite on purpose. |
 | `TestWakeUpYieldsToRecoveringPeerDespiteFastCommits` | It tested a budget that is gone (982ac2ee). `TestFollowersCatchUpDuringAWakeUp` has two followers return during one. |
 
+Simulator seeds 910041 and 910392 once failed `checkOrderAfterRestore`, on a build that was not recorded. They pass on 5a614832, dfaf4a25, 17d5761d, 77149470 and later, so the cause is unknown.
+
 **Two against two.** By reading, such a split of the state hashes raised no alarm, because each replica has a peer that confirms its hash. That is ruled out: the leader logs the hash of its pair, and
 the other two raise `diverged` at that entry. In an idle simulated group that took under 2 s. If the leader's pair is the damaged one, the intact replicas raise the alarm and the damage wins, which
 guarantee 3 excludes as identical damage on two replicas.

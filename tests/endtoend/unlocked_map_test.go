@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -92,39 +91,50 @@ func TestUnlockedMapHasTheValueOfTheLastCommitInEachGroup(t *testing.T) {
 
 func TestFailedGroupStopsNoOtherWriterOfAnUnlockedMap(t *testing.T) {
 	t.Parallel()
-	c := startProgramCluster(t, buildTestProgram(t, "voyages", "").path, localcluster.Config{GroupCount: 2})
+	config := localcluster.Config{GroupCount: 2, NodeArguments: []string{"--inject-fsync-delay=10ms"}}
+	c := startProgramCluster(t, buildTestProgram(t, "voyages", "").path, config)
 	key := "hot"
 	for keyspace.GetOwner(keyspace.NewAddress(keyspace.Map, "positions", key), 2) != 0 {
 		key += "x"
 	}
-	writesByHome := map[int][]client.StartRequest{}
-	for index := range 8000 {
-		start := client.StartRequest{ID: fmt.Sprint("write-", index), Program: "report", Input: []string{key}}
-		home := c.client.GetHomeGroup(start.ID)
-		writesByHome[home] = append(writesByHome[home], start)
+	writeCount := 0
+	newWrites := func(home, count int) (writes []client.StartRequest) {
+		for ; len(writes) < count; writeCount++ {
+			if id := fmt.Sprint("write-", writeCount); c.client.GetHomeGroup(id) == home {
+				writes = append(writes, client.StartRequest{ID: id, Program: "report", Input: []string{key}})
+			}
+		}
+		return writes
 	}
-	for _, start := range writesByHome[1] {
-		testkit.RequireNoError(t, c.client.StartAsync(c.ctx, start, func(client.WriteResult, error) {}))
+	changeNodes := func(change func(platform.NodeID) error) {
+		for slot := range platform.GroupSize {
+			testkit.RequireNoError(t, change(platform.NodeID{Group: 1, Slot: slot}))
+		}
 	}
-	// The first value shows that group 1 is committing, and the other writes are still in progress.
-	testkit.WaitUntil(t, "the key has a value", func() bool {
-		snapshot, err := c.client.Read(c.ctx, client.ReadKey{Map: "positions", Key: key})
-		return err == nil && strings.Contains(snapshot.Values[0].Value.String(), "write-")
+	requireCommits := func(writes []client.StartRequest) {
+		for _, outcome := range c.waitForAll(writes...) {
+			c.requireCode(outcome, "")
+		}
+	}
+	// The slow fsync keeps a write prepared for longer. A read of the key waits only while one of a paused group is.
+	var interrupted []client.StartRequest
+	testkit.WaitUntil(t, "group 1 is paused with a prepared write", func() bool {
+		changeNodes(c.nodes.Resume)
+		writes := newWrites(1, 20)
+		c.startAll(writes...)
+		interrupted = append(interrupted, writes...)
+		changeNodes(c.nodes.Pause)
+		time.Sleep(200 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		_, err := c.client.Read(ctx, client.ReadKey{Map: "positions", Key: key})
+		return err != nil
 	})
-	for slot := range platform.GroupSize {
-		testkit.RequireNoError(t, c.nodes.Pause(platform.NodeID{Group: 1, Slot: slot}))
-	}
-	c.startAll(writesByHome[0][:20]...)
-	for _, outcome := range c.waitForAll(writesByHome[0][:20]...) {
-		c.requireCode(outcome, "")
-	}
-	for slot := range platform.GroupSize {
-		testkit.RequireNoError(t, c.nodes.Resume(platform.NodeID{Group: 1, Slot: slot}))
-	}
-	c.startAll(writesByHome[1]...)
-	for _, outcome := range c.waitForAll(writesByHome[1]...) {
-		c.requireCode(outcome, "")
-	}
+	unaffected := newWrites(0, 20)
+	c.startAll(unaffected...)
+	requireCommits(unaffected)
+	changeNodes(c.nodes.Resume)
+	requireCommits(interrupted)
 	c.writeHotKeys("last", []string{key}, 10, 10)
 }
 
