@@ -510,6 +510,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [An entry loaded every row and value that it named](entry-load-budget.md)
 - [A stalled read of a row froze a node, or kept its callers](stalled-reads-of-rows.md)
 - [One outcome exceeded the 4 MiB of a stream's batch](outcome-above-a-stream-batch.md)
+- [Held messages counted as buffered, and blocked their own commits](held-messages-counted-as-buffered.md)
 - [The test of a steady state compared random peaks](level-off-test-compared-peaks.md)
 - [A migration skipped transactions whose deadline was extended](scan-and-extended-deadlines.md)
 - [A scanning waiter missed its message](scanning-waiter-misses-wake-up.md)

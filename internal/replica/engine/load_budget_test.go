@@ -222,3 +222,24 @@ func TestRandomStepsWithoutALoadBudgetDoNotDependOnCaches(t *testing.T) {
 		})
 	}
 }
+
+func TestHeldMessagesAreNotBuffered(t *testing.T) {
+	c := newOrderingCluster(t, 1)
+	c.executeStep = func(*home.Transaction) []byte { return nil }
+	address := keyspace.NewAddress(keyspace.Channel, "name", "key")
+	requireBufferedCount := func(expectedCount int) {
+		c.runUntilIdle()
+		for _, state := range []*State{reloadState(t, c.states[0]), c.states[0]} {
+			if usage := state.GetUsage(); usage.MessageCount != expectedCount || (usage.MessageBytes > 0) != (expectedCount > 0) {
+				t.Fatalf("%d messages of %d bytes are buffered, expected %d", usage.MessageCount, usage.MessageBytes, expectedCount)
+			}
+		}
+	}
+	c.next[0].Messages = []*enginepb.Message{{Content: &enginepb.MessageContent{Address: address, Payload: largeValue}, Digest: make([]byte, 16)}}
+	requireBufferedCount(1)
+	c.startWithOperations("receiver", &programpb.Operation{Kind: progress.OperationSelect, Cases: []*programpb.SelectCase{{Address: address}}})
+	requireBufferedCount(0)
+	c.next[0].Terminations = []string{"receiver"}
+	requireBufferedCount(1)
+	c.requireNoLeak()
+}

@@ -17,6 +17,9 @@ const (
 	cellHeaderBytes = 16
 )
 
+// CellOverheadBytes is the difference between the sizes of a cell and of its content.
+const CellOverheadBytes = cellHeaderBytes
+
 // A CellTable keeps up to maxReusableCount slots of each size up to maxReusableBytes for new cells.
 const (
 	maxReusableCount = 1024

@@ -17,13 +17,17 @@ import (
 type StoredMessage struct {
 	tables.RecordHeader
 	enginepb.StoredMessage
+	// storedHeldBytes is getHeldBytes of the message's cell.
+	storedHeldBytes int
 }
 
 // IsCold lets a tables.RecordTable store the record.
 func (m *StoredMessage) IsCold() bool { return m.Listed && !m.Waking }
 
 // ClearFields lets a tables.RecordTable store the record.
-func (m *StoredMessage) ClearFields() { m.StoredMessage = enginepb.StoredMessage{} }
+func (m *StoredMessage) ClearFields() {
+	m.StoredMessage, m.storedHeldBytes = enginepb.StoredMessage{}, 0
+}
 
 // InitializeFields lets a tables.RecordTable store the record.
 func (*StoredMessage) InitializeFields() {}
@@ -32,7 +36,10 @@ func (*StoredMessage) InitializeFields() {}
 func (m *StoredMessage) AppendCell(buffer []byte) []byte { return wire.Append(buffer, m) }
 
 // DecodeCell lets a tables.RecordTable store the record.
-func (m *StoredMessage) DecodeCell(content []byte) { tables.DecodeMessage(content, m) }
+func (m *StoredMessage) DecodeCell(content []byte) {
+	tables.DecodeMessage(content, m)
+	m.storedHeldBytes = m.getHeldBytes()
+}
 
 // GetRowBytes lets a tables.RecordTable store the record.
 func (m *StoredMessage) GetRowBytes() int { return m.Content.SizeVT() }

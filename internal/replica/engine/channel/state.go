@@ -44,10 +44,11 @@ type State struct {
 	exchange *exchange.State
 	holds    *holds.State
 
-	// messages is keyed by sequence. waiters and listed are derived.
+	// messages is keyed by sequence. waiters, listed and held are derived.
 	messages tables.RecordTable[StoredMessage, *StoredMessage]
 	waiters  waiterIndex
 	listed   messageIndex
+	held     heldUsage
 
 	expired expiredMessages
 
@@ -95,7 +96,7 @@ type Config struct {
 func NewState(config Config, registry *tables.Registry) *State {
 	s := &State{Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, holds: config.Holds}
 	s.waiters.hasher, s.listed.hasher = &s.AddressHasher, &s.AddressHasher
-	s.messages.Loads = &s.Loads
+	s.messages.Loads, s.messages.HandleWrite = &s.Loads, s.updateHeldUsage
 	registry.AddCached("channel.messages", &s.messages)
 	registry.AddStored("channel.expiredByNumber", &s.expired.byNumber)
 	registry.AddStored("channel.expiredByAddress", &s.expired.byAddress)
@@ -132,15 +133,6 @@ func (s *State) EndCommand() { s.messages.EndCommandAndReuse() }
 // EndEntry evicts idle records.
 func (s *State) EndEntry() { s.messages.EndEntry(s.Root.Time) }
 
-// GetMessageBytes returns the size of the stored messages.
-func (s *State) GetMessageBytes() int { return s.messages.GetLiveByteCount() }
-
-// GetMessageDiskBytes returns the part of GetMessageBytes that is not in memory. It must not affect replicated state.
-func (s *State) GetMessageDiskBytes() int { return s.messages.Cells.GetDiskByteCount() }
-
-// GetMessageCount returns the number of stored messages.
-func (s *State) GetMessageCount() int { return s.messages.GetCount() }
-
 // IndexHold adds a hold of any kind to the derived indexes.
 func (s *State) IndexHold(p *holds.Participation, h *holds.Hold) {
 	if h.Kind == progress.OperationSelect && h.Position != 0 {
@@ -158,6 +150,7 @@ func (s *State) BuildIndexes() {
 		s.subscribedByShard.Update(tables.Insert, address)
 	}
 	s.messages.BuildIndexes(tables.Indexer[*StoredMessage]{Add: func(m *StoredMessage) {
+		s.held.addCell(m.storedHeldBytes, 1)
 		if m.Listed {
 			s.listed.addMessage(m)
 		}

@@ -282,6 +282,11 @@ func (t *RecordTable[T, P]) writeRecord(record P) {
 // A cell begins with a byte string that has shardBytes for each shard of its record, in ascending order.
 const shardBytes = 2
 
+// GetCellBytes returns the size of a cell with contentBytes from AppendCell, and fewer than 64 shards.
+func GetCellBytes(contentBytes, shardCount int) int {
+	return memory.CellOverheadBytes + 1 + shardBytes*shardCount + contentBytes
+}
+
 // SplitCell returns the encoded shards of a cell, and what AppendCell has written.
 func SplitCell(cell []byte) (shards, content []byte) {
 	reader := CellReader{Content: cell}
