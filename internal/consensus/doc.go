@@ -97,7 +97,7 @@
 // # Timing
 //
 // The leader sends a heartbeat every 100 ms. A follower campaigns after 0.9 to 1.2 s without one, or within 80 ms if its
-// connection to the leader ends and a new one is refused. The arrival of a part of a large append counts as a heartbeat.
+// connection to the leader ends and a new one is refused. slow_links.go has an exception for large appends.
 // These times are counted in ticks of the process, so a paused
 // node does not start an election when it resumes. A follower does not campaign once one of its stages has hung for 0.9 s.
 // A leader then hands over after 1.8 s to a peer that can lead, or after 27 s to any voter.

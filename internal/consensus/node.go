@@ -73,6 +73,7 @@ type Node struct {
 	election   electionState
 	failover   failoverState
 	preVotes   preVoteTally
+	slowLinks  slowLinkState
 	reads      readQueue
 	lease      leaseState
 	wakes      wakeMeter

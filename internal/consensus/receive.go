@@ -47,19 +47,6 @@ func (n *Node) receiveEnvelope(from platform.NodeID, payload []byte) {
 	}
 }
 
-// handlePartialMessage stands in for the heartbeats that wait behind a large append on a slow link. It confirms no read and
-// grants no lease.
-func (n *Node) handlePartialMessage(slot int) {
-	leaderID := n.softState.Lead
-	if n.raft == nil || n.haltReason != "" || leaderID == raft.None || getSlot(leaderID) != slot {
-		return
-	}
-	n.recordLeaderContact(n.hardState.term)
-	// The leader only counts the sender of an outdated rejection as active. The response to a heartbeat would make it repeat the append.
-	rejection := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(n.identity.RaftId), Term: new(n.hardState.term), Reject: new(true)}
-	n.sendRaftMessage(rejection, []uint64{leaderID})
-}
-
 func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {
 	// Raft takes term 0 for a local message.
 	if message.From == raft.None || getSlot(message.From) != slot || message.Term == 0 {
@@ -95,6 +82,9 @@ func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {
 		return
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if n.diskState == diskBelowFloor && (logPosition{term: message.LogTerm, index: message.Index}).isBefore(n.recovery.floor) {
+			return
+		}
+		if messageType == raftpb.MsgPreVote && n.tickCount < n.slowLinks.contactEndTick {
 			return
 		}
 		if messageType == raftpb.MsgPreVote {

@@ -19,8 +19,8 @@ const siteDelay = 20 * time.Millisecond
 // siteLayout delays the connections between the distant slots of group 0 and its other slots.
 type siteLayout struct {
 	isDistant [platform.GroupSize]atomic.Bool
-	// isThrottled limits each direction of every connection to throttledBytesPerSecond.
-	isThrottled atomic.Bool
+	// isThrottled limits what a slot sends on each connection to throttledBytesPerSecond.
+	isThrottled [platform.GroupSize]atomic.Bool
 }
 
 const throttledBytesPerSecond = 20_000
@@ -66,7 +66,7 @@ func copyWithDelay(destination, source net.Conn, isDelayed func() bool) {
 	}
 }
 
-func (h *harness) startDelayingProxy(targetAddress string, isThrottled *atomic.Bool, isDelayed func() bool) (address string) {
+func (h *harness) startDelayingProxy(targetAddress string, isDialerThrottled, isTargetThrottled *atomic.Bool, isDelayed func() bool) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	h.requireNoError(err)
 	h.Cleanup(func() { _ = listener.Close() })
@@ -81,8 +81,8 @@ func (h *harness) startDelayingProxy(targetAddress string, isThrottled *atomic.B
 				_ = accepted.Close()
 				continue
 			}
-			go copyWithDelay(target, throttledConnection{accepted, isThrottled}, isDelayed)
-			go copyWithDelay(accepted, throttledConnection{target, isThrottled}, isDelayed)
+			go copyWithDelay(target, throttledConnection{accepted, isDialerThrottled}, isDelayed)
+			go copyWithDelay(accepted, throttledConnection{target, isTargetThrottled}, isDelayed)
 		}
 	}()
 	return listener.Addr().String()
@@ -96,7 +96,7 @@ func (h *harness) routeThroughProxies() *siteLayout {
 	for _, node := range view.ListNodeIDs() {
 		for slot, addresses := range h.cluster.GetTopology().Groups[0].Nodes {
 			if slot != node.Slot {
-				addresses.Peer = h.startDelayingProxy(addresses.Peer, &layout.isThrottled, func() bool {
+				addresses.Peer = h.startDelayingProxy(addresses.Peer, &layout.isThrottled[node.Slot], &layout.isThrottled[slot], func() bool {
 					return layout.isDistant[slot].Load() != layout.isDistant[node.Slot].Load()
 				})
 			}

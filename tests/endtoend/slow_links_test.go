@@ -3,26 +3,53 @@ package endtoend
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 )
 
-// The entry takes 3 s to reach a follower, and the heartbeats wait behind it.
-func TestEntryCommitsOnLinksThatAreSlowerThanTheElectionTimeout(t *testing.T) {
-	t.Parallel()
-	h := startCluster(t, localcluster.Config{})
-	layout := h.routeThroughProxies()
-	layout.isThrottled.Store(true)
-	h.depositFunds("alice", 100)
+// newLargePayment returns an input that takes 3 s on a throttled link. The heartbeats wait behind it.
+func newLargePayment() payment {
 	input := payment{From: "alice", To: "bob", Amount: 100}
 	for len(input.FaultyNode) < 3*throttledBytesPerSecond {
 		input.FaultyNode += rand.Text()
 	}
+	return input
+}
+
+// The leader's links would need ten minutes for these entries, and its offer of leadership would follow them.
+func TestLeaderWithSlowLinksIsReplaced(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{})
+	layout := h.routeThroughProxies()
+	h.depositFunds("alice", 1_000_000)
+	leader, err := h.cluster.FindLeader(h.ctx, 0)
+	h.requireNoError(err)
+	layout.isThrottled[leader.Slot].Store(true)
 	ctx, cancel := context.WithTimeout(h.ctx, time.Minute)
 	defer cancel()
 	h.ctx = ctx
-	h.startTransaction("large", "pay", input)
+	var starts []client.StartRequest
+	for index := range 200 {
+		starts = append(starts, client.StartRequest{ID: fmt.Sprint("large-", index), Program: "pay", Input: newLargePayment()})
+	}
+	h.getProgramCluster().startAll(starts...)
+}
+
+func TestEntryCommitsOnLinksThatAreSlowerThanTheElectionTimeout(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{})
+	layout := h.routeThroughProxies()
+	for slot := range layout.isThrottled {
+		layout.isThrottled[slot].Store(true)
+	}
+	h.depositFunds("alice", 100)
+	ctx, cancel := context.WithTimeout(h.ctx, time.Minute)
+	defer cancel()
+	h.ctx = ctx
+	h.startTransaction("large", "pay", newLargePayment())
 	h.requireOutcome("large", "")
 }
