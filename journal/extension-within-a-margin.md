@@ -6,8 +6,10 @@
 
 **Cause.** Such a deadline has a margin of 2 h, and a monotonic timer ends it. The extension was compared only with the time that includes the margin.
 
-**Fix.** It is compared with the earlier timer, and deletes the monotonic one. The margin stays, because a lagging log time could otherwise jump beyond the new deadline before the old one.
+**Fix.** It is compared with the earlier timer, and moves the monotonic one. The ordinary one stays, because a lagging log time could otherwise jump beyond the new deadline before the old one.
 
-**Cost.** The extended deadline can be late by the margin, as the guarantee permits. For the same reason, an `Until` within the margin of an `After` still replaces it.
+**Wrong guess.** The first fix deleted the monotonic timer. A second independent test then committed 10 of 10 transactions 20 s after their extended deadline.
+
+**Not changed.** By reading, an `Until` within the margin of an `After` still replaces it, so that timeout is late.
 
 **Test.** `TestExtensionWithinTheMarginOutlastsTheMonotonicTimer`.

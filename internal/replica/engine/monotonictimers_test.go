@@ -41,6 +41,7 @@ func TestExtensionWithinTheMarginOutlastsTheMonotonicTimer(t *testing.T) {
 		expected                        string
 	}{
 		"later deadline":    {deadline: margin / 2, elapsedTime: 2 * duration},
+		"missed extension":  {deadline: 2 * duration, elapsedTime: 2 * duration, expected: abortcode.Deadline},
 		"earlier deadline":  {deadline: duration / 2, elapsedTime: 2 * duration, expected: abortcode.Deadline},
 		"lagging log time":  {deadline: margin / 2, timeJump: margin},
 		"end of the margin": {deadline: margin / 2, timeJump: margin + 2*duration, expected: abortcode.Deadline},

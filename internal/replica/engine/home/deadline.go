@@ -52,11 +52,9 @@ func (s *State) extendRetention(t *Transaction, timeoutTime int64) {
 
 // ExtendsDeadline reports whether a DeadlineChange to deadline, or to none for zero, would change t.
 func (s *State) ExtendsDeadline(t *Transaction, deadline int64) bool {
-	presentDeadline := cmp.Or(t.MissedDeadline, t.GetDeadline())
-	if due := s.timers.FindDueTime(timers.New(presentDeadline, timers.Deadline, 0, t.Number)); due.MonotonicTime != 0 {
-		presentDeadline = min(presentDeadline, s.GetTimerTime()+s.GetDelay(due))
-	}
-	return t.HasDeadline() && (deadline == 0 || deadline > max(s.GetTimerTime(), presentDeadline))
+	due := s.timers.FindDueTime(timers.New(cmp.Or(t.MissedDeadline, t.GetDeadline()), timers.Deadline, 0, t.Number))
+	isLater := deadline > due.Time || due.MonotonicTime != 0 && s.GetRemainingDuration(deadline) > s.GetDelay(due)
+	return t.HasDeadline() && (deadline == 0 || deadline > s.GetTimerTime() && isLater)
 }
 
 // ApplyDeadlineChange also ends the cancellation that a missed deadline has begun.
@@ -66,19 +64,22 @@ func (s *State) ApplyDeadlineChange(change *enginepb.DeadlineChange) {
 		return
 	}
 	s.recordIntervention(t, annotations.ActionExtend, change.Subject, "")
+	isWithinMargin := t.MissedDeadline == 0 && deadline != 0 && deadline <= t.GetDeadline()
 	if t.MissedDeadline != 0 {
 		t.MissedDeadline = 0
 		s.Root.OverdueTransactionCount--
-	} else if deadline != 0 {
-		// The margin stays, because the log time may jump beyond deadline before the monotonic timer would have fired.
-		deadline = max(deadline, t.GetDeadline())
 	}
 	s.catalog.IndexStart(&t.Transaction, -1)
 	if deadline == 0 {
 		t.HasDefaultDeadline, t.RetentionStartTime, t.RetentionEndTime = false, t.StartTime, max(t.GetDeadline(), t.StartTime+limits.DefaultDeadline.Microseconds())
 		deadline = t.StartTime + limits.NoDeadline.Microseconds()
 	}
-	s.moveDeadline(t, deadline)
+	if isWithinMargin {
+		// The ordinary timer stays, because the log time may jump beyond deadline before the previous monotonic timer would have fired.
+		s.timers.InsertMonotonicTimer(timers.New(0, timers.Deadline, 0, t.Number), s.GetRemainingDuration(deadline))
+	} else {
+		s.moveDeadline(t, deadline)
+	}
 	s.catalog.IndexStart(&t.Transaction, 1)
 	s.scheduleReview(t)
 }
