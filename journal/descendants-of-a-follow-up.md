@@ -6,10 +6,13 @@
 
 **Cause.** An owner that defers an abort [knows only the follow-up](follow-up-loses-its-parent.md). If the first stage did not involve that owner, nothing delayed its descendants.
 
-**Fix.** The follow-up notes the groups that have not confirmed the abort. They take part in an outcome that starts another transaction, and defer it behind that abort.
+**Fix.** A step of the follow-up that starts another transaction waits for the report of the abort. An owner that defers the abort says so, and until it has applied it, takes part in that outcome and defers it too.
 
-**Rejected.** Returning every later request of that home covers no child in a third group. Waiting for the parent's report ends after 3 s.
+**Wrong guess.** At first every group that had not confirmed the abort took part. A second independent test showed that a follow-up then did not commit during an outage of its parent's group, which is when compensations run.
+Returning every later request of that home would cover no child in a third group.
 
-**Cost.** While such a group is unreachable, a follow-up that continues or starts a child does not commit. Its requests still leave, and any other follow-up is unaffected.
+**What remains.** If an owner is silent for the 3 s of the report, the descendants start like a client that has seen `release_pending`. An owner that fails with the abort in its queue still delays that outcome.
 
-**Test.** `TestDescendantsOfAFollowUpFindTheFundsOfItsParentReleased`.
+**Cost.** Such a step can be executed twice.
+
+**Tests.** `TestDescendantsOfAFollowUpFindTheFundsOfItsParentReleased` and `TestFollowUpContinuesWhileAGroupOfItsParentIsDown`.

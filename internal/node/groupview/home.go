@@ -224,7 +224,7 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 	case reprisev1.WaitKind_WAIT_KIND_STEP:
 		switch {
 		case home.Open.AwaitsArchivedAbort:
-			wait.Description = "the archive's cut, which must have the abort of its parent"
+			wait.Description = "the abort of its parent, which the archive's cut must have, and the owners of its keys apply"
 		case home.StepRefusal != "":
 			wait.Description = "capacity for its next step, because " + home.StepRefusal
 		case len(home.BlockingGroups) > 0:

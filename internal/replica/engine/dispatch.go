@@ -75,7 +75,7 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 	case exchange.KindPrepared:
 		s.home.HandlePrepared(source, message)
 	case exchange.KindAborted:
-		s.home.HandleAborted(source, number)
+		s.home.HandleRemoteAborted(source, message)
 	case exchange.KindUnprepared:
 		s.home.HandleUnprepared(source, number)
 	case exchange.KindChecked:

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/execution"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 )
 
 // newFollowUpCluster has a parent that holds the message of a key and many locks, and a follow-up that receives from that key.
@@ -127,6 +128,30 @@ func TestDescendantsOfAFollowUpFindTheFundsOfItsParentReleased(t *testing.T) {
 			c.requireOutcome(id, "committed")
 		}
 	}
+}
+
+func TestFollowUpContinuesWhileAGroupOfItsParentIsDown(t *testing.T) {
+	c := newCluster(t, 2)
+	c.checksInvariants = true
+	c.runtime = execution.NewRuntime(reprise.NewProgram("parent", func(tx *reprise.Tx, key string) (int, error) {
+		tx.StartOnAbort(reprise.FollowUp{Program: "follow-up"})
+		err := lockKey(tx, key, time.Second)
+		tx.Sleep(time.Hour)
+		return 0, err
+	}), reprise.NewProgram("follow-up", func(tx *reprise.Tx, _ struct{}) (int, error) {
+		if tx.GetStage() == 1 {
+			return 0, tx.Continue("follow-up", nil)
+		}
+		return 0, nil
+	}))
+	id := c.findKey("parent", 0)
+	c.startTransaction(id, "parent", c.findKey("key", 1), 0)
+	c.runUntilIdle()
+	c.isCutOff[1], c.next[0].Terminations = true, []string{id}
+	c.advanceTime(home.ReleaseTimeout)
+	c.requireOutcome(keyspace.NewFollowUpID(id), "committed")
+	clear(c.isCutOff)
+	c.requireNoLeak()
 }
 
 func TestFollowUpKeepsTheFallbackOfItsParentFromExpiring(t *testing.T) {

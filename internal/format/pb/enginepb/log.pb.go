@@ -1542,7 +1542,7 @@ type GroupMessage struct {
 	// ANSWER.
 	Choice *programpb.Choice `protobuf:"bytes,7,opt,name=choice,proto3" json:"choice,omitempty"`
 	// The ANSWER that grants a message: its MessageContent.origin, also without a move, which is compared with a GroupCut.
-	// COMMIT and ABORT: the number of the transaction that inherits the reservations of the KEEP effects.
+	// COMMIT, ABORT and ABORTED: the number of the transaction that inherits the reservations of the KEEP effects.
 	Sequence uint64 `protobuf:"varint,14,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// CHECK and CHECKED.
 	Check *WaitCheck `protobuf:"bytes,80,opt,name=check,proto3" json:"check,omitempty"`

@@ -793,9 +793,10 @@ type Transaction struct {
 	AncestorStartTime int64 `protobuf:"varint,111,opt,name=ancestor_start_time,json=ancestorStartTime,proto3" json:"ancestor_start_time,omitempty"`
 	// In every stage of a follow-up: an encoded reprise.program.v1.Abort.
 	ParentAbort []byte `protobuf:"bytes,105,opt,name=parent_abort,json=parentAbort,proto3" json:"parent_abort,omitempty"`
-	// A follow-up takes no step while the abort of its parent waits for the archive's cut.
+	// A follow-up takes no step while the abort of its parent waits for the archive's cut, and no step that starts another
+	// transaction until that abort is reported.
 	AwaitsArchivedAbort bool `protobuf:"varint,113,opt,name=awaits_archived_abort,json=awaitsArchivedAbort,proto3" json:"awaits_archived_abort,omitempty"`
-	// In the first stage of a follow-up: the other groups that have not confirmed the abort of its parent.
+	// In the first stage of a follow-up: the other groups that have queued the abort of its parent, and not yet applied it.
 	UnreleasedGroups []uint32 `protobuf:"varint,210,rep,packed,name=unreleased_groups,json=unreleasedGroups,proto3" json:"unreleased_groups,omitempty"`
 	// An encoded reprise.history.v1.Annotations.
 	Annotations []byte `protobuf:"bytes,106,opt,name=annotations,proto3" json:"annotations,omitempty"`

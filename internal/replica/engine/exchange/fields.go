@@ -60,6 +60,9 @@ func (s *State) ReadDeadline(message *Message) int64 {
 	return s.NewDueTime(message.TimeToDeadline).Time
 }
 
+// DeferredAbort is the operation ID of an ABORTED which only reports that an abort with a follow-up is queued. Another one follows.
+const DeferredAbort = 1
+
 // HasConsumedMessages is the operation ID of a PREPARED whose group belongs in Ending.consumed_message_owners.
 const HasConsumedMessages = 1
 

@@ -152,7 +152,6 @@ func (s *State) startFollowUp(parent *Transaction) (t *Transaction, kept []progr
 	start.Id, t = keyspace.NewFollowUpID(parent.Id), s.createTransaction(s.TakeSequence())
 	t.inheritFromParent(parent)
 	t.AwaitsArchivedAbort = s.timers.Contains(parent.getArchivalTimer())
-	t.UnreleasedGroups = slices.DeleteFunc(slices.Clone(parent.Participants), func(group uint32) bool { return int(group) == s.Group })
 	t.ParentAbort = wire.Encode(&programpb.Abort{
 		TransactionId: parent.Id, ErrorCode: failure.Code, ErrorMessage: strings.ToValidUTF8(failure.Message, "\ufffd"),
 		SentRequests: s.ListSentRequests(parent), CommittedStageCount: parent.GetCommittedStageCount(),
@@ -196,23 +195,6 @@ func (s *State) modifyFollowUp(parent *Transaction) *Transaction {
 // awaitsParentRelease reports whether t is a follow-up whose steps are void, because its parent may still have local holds.
 func (s *State) awaitsParentRelease(t *Transaction) bool {
 	return len(t.ParentAbort) > 0 && s.participant.AwaitsPredecessor(t.local.GetReference())
-}
-
-// addUnreleasedGroups precedes an outcome of t that starts another transaction. An owner that has deferred the abort of the parent
-// knows only the follow-up t, so it must defer that outcome too.
-func (s *State) addUnreleasedGroups(t *Transaction) {
-	for _, group := range t.UnreleasedGroups {
-		if s.ShardMap.CountShards(int(group)) > 0 { // Otherwise it has been drained.
-			t.addParticipant(int(group))
-		}
-	}
-}
-
-// confirmParentRelease is called when group has released the holds of the aborted parent.
-func (s *State) confirmParentRelease(parent *Transaction, group int) {
-	if t := s.modifyFollowUp(parent); t != nil {
-		t.UnreleasedGroups = slices.DeleteFunc(t.UnreleasedGroups, func(other uint32) bool { return int(other) == group })
-	}
 }
 
 const firstVersionWithSentRequests = 5

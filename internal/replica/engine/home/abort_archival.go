@@ -32,7 +32,7 @@ func (s *State) HandleArchivedAbort(number uint64) {
 	}
 }
 
-// resumeFollowUp is called when the abort of parent no longer waits for the archive.
+// resumeFollowUp is called when the abort of parent no longer waits for the archive, and when it is reported.
 func (s *State) resumeFollowUp(parent *Transaction) {
 	if t := s.modifyFollowUp(parent); t != nil && t.AwaitsArchivedAbort {
 		t.AwaitsArchivedAbort = false

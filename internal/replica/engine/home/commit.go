@@ -53,8 +53,7 @@ func (s *State) finishTransaction(t *Transaction, step *progress.Step) {
 		owners = append(owners, step.Effects[i].GetOwner(s.ShardMap))
 		t.addParticipant(owners[i])
 	}
-	if len(t.UnreleasedGroups) > 0 &&
-		(step.HasContinuation || slices.ContainsFunc(step.Effects, func(e progress.Effect) bool { return e.Kind == progress.EffectStart })) {
+	if len(t.UnreleasedGroups) > 0 && startsTransaction(step) {
 		s.addUnreleasedGroups(t)
 	}
 	t.awaitParticipants()
@@ -218,7 +217,7 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	s.stopWithdrawalTimer(t)
 	t.Phase = phaseAborting
 	t.Ending.Failure = &enginepb.Failure{Code: code, Message: message}
-	if t.FollowUp != nil && len(t.UnreleasedGroups) > 0 {
+	if t.FollowUp != nil && len(t.ParentAbort) > 0 {
 		s.addUnreleasedGroups(t)
 	}
 	t.awaitParticipants()
@@ -266,7 +265,6 @@ func (s *State) sendOutcome(t *Transaction, message *exchange.Message) {
 func (s *State) HandleAborted(source int, number uint64) {
 	if t := s.transactions.ModifyRecord(number); t != nil {
 		t.removeAwaited(source)
-		s.confirmParentRelease(t, source)
 		// The caller of releaseAborted has paid for the report if source is this group.
 		if len(t.Ending.Awaited) == 0 && !s.timers.Contains(t.getArchivalTimer()) && (source == s.Group || s.takeOutcomeWork(t)) {
 			s.reportAbort(t)
@@ -280,8 +278,8 @@ func (s *State) reportAbort(t *Transaction) {
 	s.extensions.removeTransaction(t)
 	if timer := t.getArchivalTimer(); s.timers.Contains(timer) {
 		s.timers.Delete(timer)
-		s.resumeFollowUp(t)
 	}
+	s.resumeFollowUp(t)
 	outcome := s.History.NewOutcome()
 	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message
 	outcome.Result = progress.FindStageStart(t.Record).GetResult()

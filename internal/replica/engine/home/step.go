@@ -106,7 +106,7 @@ func (s *State) applyStep(step *enginepb.Step, decoded *progress.Step) {
 
 // advanceTransaction applies a step that ran on the transaction's present record.
 func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, step *progress.Step) {
-	if s.GetMovePhase() >= core.MoveDraining && s.deferStep(t, step) || t.Cancellation != nil && !s.admitStep(t, step) {
+	if s.GetMovePhase() >= core.MoveDraining && s.deferStep(t, step) || s.deferStepForParent(t, step) || t.Cancellation != nil && !s.admitStep(t, step) {
 		return
 	}
 	t.Runnable = false

@@ -84,13 +84,20 @@ func (s *State) handleCommit(transaction core.Reference, commit *exchange.Messag
 	s.endParticipation(p, true)
 }
 
-func (s *State) handleAbort(transaction core.Reference) {
+func (s *State) handleAbort(transaction core.Reference, abort *exchange.Message) {
 	if p := s.holds.ModifyParticipation(transaction); p != nil {
 		s.discardEffects(p)
 		s.endParticipation(p, false)
 	}
-	home, number := core.SplitReference(transaction)
-	s.exchange.SendMessage(home, s.exchange.NewMessage(exchange.KindAborted, number))
+	home, _ := core.SplitReference(transaction)
+	s.sendAborted(home, abort, 0)
+}
+
+// sendAborted answers abort. flag is zero or exchange.DeferredAbort.
+func (s *State) sendAborted(home int, abort *exchange.Message, flag uint32) {
+	reply := s.exchange.NewMessage(exchange.KindAborted, abort.Transaction)
+	reply.Sequence, reply.OperationID = abort.Sequence, flag
+	s.exchange.SendMessage(home, reply)
 }
 
 func (s *State) endParticipation(p *holds.Participation, committed bool) {
@@ -156,6 +163,9 @@ func (s *State) HandleOutcome(source int, message *exchange.Message) {
 		c.Group = uint32(source)
 		s.tasks.DeferContinuation(c)
 		if message.Sequence != 0 {
+			if message.Kind == exchange.KindAbort && !s.AwaitsPredecessor(successor) {
+				s.sendAborted(source, message, exchange.DeferredAbort)
+			}
 			s.DeferSuccessor(successor)
 		}
 		return
@@ -166,7 +176,7 @@ func (s *State) HandleOutcome(source int, message *exchange.Message) {
 	if message.Kind == exchange.KindCommit {
 		s.handleCommit(transaction, message)
 	} else {
-		s.handleAbort(transaction)
+		s.handleAbort(transaction, message)
 	}
 }
 
