@@ -437,6 +437,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [One waiting parent blocked all reads of a counter](parent-blocks-reads.md)
 - [IsPatched was wrong in a branch that had ended](patch-in-branch.md)
 - [A paused deployment's code still decided outcomes](paused-code.md)
+- [The plan for a restored source named too late a start of the lists](plan-of-an-unreleased-restore.md)
 - [Certificates from a fast clock could not be replaced](postdated-certificate.md)
 - [A prepared counter blocked reads during an unrelated outage](prepared-counter-blocks-reads.md)
 - [A program's message outlived its TTL](program-message-outlives-ttl.md)

@@ -163,9 +163,14 @@ func printRestoreSteps(output io.Writer, summary restore.Summary) {
 		fmt.Fprintf(output, "The source has aborted %d transactions after the cut. Their requests are held, and each is quarantined before it commits.\n",
 			summary.AbortCount)
 	}
+	listStart := summary.ListStartTime.Format(time.RFC3339)
+	if summary.MayInheritHolds {
+		fmt.Fprintln(output, "The source was itself restored. Each endpoint that it has not released stays held, and needs the requests since that restore.")
+		listStart = "the time that 'reprise restore status' shows for it"
+	}
 	if len(summary.HeldEndpoints) > 0 {
 		fmt.Fprintf(output, "Requests with effects are held. Get the requests that each service has processed from %s to %s, and run:\n",
-			summary.ListStartTime.Format(time.RFC3339), summary.ListEndTime.Format(time.RFC3339))
+			listStart, summary.ListEndTime.Format(time.RFC3339))
 	}
 	for _, name := range summary.HeldEndpoints {
 		fmt.Fprintf(output, "  reprise restore release %s --processed FILE --source-stopped-at %s\n", quoteShellWord(name), formatCutTime(summary.StopTime))

@@ -44,6 +44,8 @@ type Summary struct {
 	HeldEndpoints []string
 	// The services of HeldEndpoints must list the requests that they have processed between these times.
 	ListStartTime, ListEndTime time.Time
+	// MayInheritHolds is set if the source was itself restored. An endpoint that it still holds needs a list from an earlier time.
+	MayInheritHolds bool
 	// HasOrphanList is set if ArchiveSource.ListOrphans can replace those lists.
 	HasOrphanList bool
 	// AbortCount counts the aborts after the cut that ArchiveSource.Seal has found.
@@ -65,6 +67,7 @@ func NewPlan(manifest *backup.Manifest, source *topology.Topology, stopTime time
 	plan := &Plan{Topology: source.Clone(), Summary: Summary{
 		CutTime: manifest.StartTime.Truncate(time.Second), LossCause: "a backup cannot show what its source has sent", HeldEndpoints: endpoints,
 		ListStartTime: GetListStartTime(manifest.StartTime), ListEndTime: stopTime.Add(maxTimeout).UTC(), StopTime: stopTime,
+		MayInheritHolds: clusterid.GetOrigin(manifest.ClusterID) != manifest.ClusterID,
 	}}
 	plan.Topology.ClusterID = clusterid.NewRestored(manifest.ClusterID, manifest.ID) + "-" + strings.ToLower(rand.Text()[:labelLength])
 	return plan, cmp.Or(plan.Topology.ApplyLayout(manifest.GetLayout()), checkStopTime(stopTime))
