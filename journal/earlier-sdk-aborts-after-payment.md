@@ -11,9 +11,11 @@ so it shows the required members and each number that was `null`. A faulty reply
 
 **Wrong guess.** [An earlier proof](limits-of-earlier-releases.md) said that only the executable knows its reply type. It had overlooked the readings, which were built for migrations.
 
+A second independent test passed the first check with a nested job, a number with the option `string`, and an ignored `1e999`. `verify` also took the prefix for a conversion. All four are fixed.
+
 **Rejected.** Refusing `Cancel` too. Such a program cannot permit it, and a converted request [counts as having effects](../docs/upgrade.md#data-of-earlier-releases) unless every endpoint is read-only, so every contract with a quote would refuse it.
 
-**What remains.** Worker protocol 1 reports no readings, so that proof holds for it. A number with `omitempty` is absent from a reading, so `null` for it stays 0.
+**What remains.** Worker protocol 1 reports no readings, so that proof holds for it. A number with `omitempty` is absent from a reading, so `null` for it stays 0, and a missing slice or map equals a missing pointer.
 
 **Cost.** A program that handles `ErrOutcomeUnknown` itself now waits for `reprise tx resolve --unknown`. Each reply with effects, or with `null`, costs such a deployment one replay. That was not measured.
 

@@ -90,8 +90,10 @@ func TestEarlierSDKTakesNoJobOrNullAsAPrice(t *testing.T) {
 				"job": {job}, "null": {null}, "wrong type": {newReply(http.StatusOK, `{"price":"7"}`)}, "notification": {job},
 				"complete": {newReply(http.StatusAccepted, `{"price":0,"other":null}`)}, "optional": {newReply(http.StatusOK, `{"price":7,"discount":null}`)},
 				"repeated quote": {job, newReply(http.StatusOK, `{"price":7}`)}, "null quote": {null},
+				"nested job":  {newReply(http.StatusAccepted, `{"price":7,"tax":{"job":1}}`)},
+				"nested null": {newReply(http.StatusOK, `{"price":7,"tax":{"amount":null},"other":1e999}`)},
 			})
-			for _, id := range []string{"job", "null", "wrong type"} {
+			for _, id := range []string{"job", "null", "wrong type", "nested job", "nested null"} {
 				c.requireHold(id, "pay", "")
 				c.requireCommand(false, "cannot decode the reply", "tx", "resolve", id, "--reply", `{"price":null}`)
 				c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", id, "--reply", `{"price":8}`)

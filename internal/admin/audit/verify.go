@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/format/signing"
@@ -260,6 +261,8 @@ func (v *verification) checkSignatures() {
 			v.addCheck("signature", false, "%s: the record has no signature", subject)
 		case !verifier.Verify(message, choice.Signature):
 			v.addCheck("signature", false, "%s: no given key signed the reply %s for this request, transaction and cluster", subject, choice.Value)
+		case choice.Detail != "" && string(choice.Value) == payload.InexactReplyPrefix+string(signedBody):
+			v.addCheck("signature", true, "%s: %s, which the program could not decode", subject, signedBody)
 		case !bytes.Equal(bytes.TrimPrefix(signedBody, []byte("\uFEFF")), bytes.TrimPrefix(choice.Value, []byte("\uFEFF"))):
 			v.checkUnsignedValue(subject, "converted to UTF-8 from the signed bytes", choice)
 		case httprequest.Decode(request.Body).ReadsResponse:

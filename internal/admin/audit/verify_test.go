@@ -14,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/httprequest"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -38,6 +39,26 @@ func newSettledFile(t testing.TB) *File {
 	message := signing.AppendSignedMessage(nil, signing.NewIdempotencyKey("cluster", "c-1", 2, 0), x.Operations[2].Body, reply)
 	x.Answer(2, &programpb.Choice{Number: 200, Value: reply, Signature: ed25519.Sign(privateKey, message)})
 	return newCommittedFile(t, x)
+}
+
+// A node marks such a reply for an SDK that would take null as zero.
+func TestSignedReplyThatWasMarkedUndecodableNeedsNoHash(t *testing.T) {
+	x := executiontest.Start(t, programRuntime, "c-1", settlement.SettleProgram, contract)
+	x.Answer(0, &programpb.Choice{})
+	x.Answer(1, &programpb.Choice{Sender: "c", MessageId: "p-1"})
+	reply := []byte(`{"price":null}`)
+	message := signing.AppendSignedMessage(nil, signing.NewIdempotencyKey("cluster", "c-1", 2, 0), x.Operations[2].Body, reply)
+	x.Answer(2, &programpb.Choice{
+		Number: 200, Value: append([]byte(payload.InexactReplyPrefix), reply...), SignedBody: reply, Detail: "null", Signature: ed25519.Sign(privateKey, message),
+	})
+	verifier, err := signing.NewVerifier([]string{base64.StdEncoding.EncodeToString(privateKey.Public().(ed25519.PublicKey))})
+	testkit.RequireNoError(t, err)
+	checks, err := Verify(newCommittedFile(t, x), func(task *programpb.Task) (*programpb.TaskResult, error) { return programRuntime.Execute(task), nil },
+		Trust{Verifiers: map[string]*signing.Verifier{settlement.FuelPriceEndpoint: verifier}})
+	testkit.RequireNoError(t, err)
+	if last := checks[len(checks)-1]; last.Name != "signature" || last.Failed {
+		t.Errorf("the last check is %q, expected a valid signature", last)
+	}
 }
 
 func newCommittedFile(t testing.TB, x *executiontest.Transaction) *File {

@@ -1,10 +1,12 @@
 package readingcheck
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
@@ -46,19 +48,20 @@ func CheckReplayedReply(reply *programpb.Choice, encodedStep []byte) error {
 
 // compareReply accepts a reply unless both its body and encodedValue have a JSON form, as with the reply type struct{}.
 func compareReply(reply *programpb.Choice, encodedValue []byte) error {
-	var sent, decoded any
 	text, err := payload.ToJSON(encodedValue)
-	if err != nil || json.Unmarshal(text, &decoded) != nil || json.Unmarshal(reply.Value, &sent) != nil {
+	decoded, isDecodedValid := parseJSON(text)
+	sent, isSentValid := parseJSON(reply.Value)
+	if err != nil || !isDecodedValid || !isSentValid {
 		return nil
 	}
-	if members, isObject := decoded.(map[string]any); isObject && reply.Number == httpstatus.Accepted {
-		for _, name := range slices.Sorted(maps.Keys(members)) {
-			if _, exists := findMember(sent, name); !exists && members[name] != nil {
-				return payload.WithField(errors.New("it is missing"), name)
-			}
-		}
-	}
-	return checkNullNumbers(sent, decoded)
+	return compareValues(sent, decoded, reply.Number == httpstatus.Accepted)
+}
+
+func parseJSON(text []byte) (value any, isValid bool) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	err := decoder.Decode(&value)
+	return value, err == nil
 }
 
 // findMember matches name as encoding/json does. It finds nothing unless value is an object.
@@ -75,26 +78,43 @@ func findMember(value any, name string) (member any, exists bool) {
 	return nil, false
 }
 
-func checkNullNumbers(sent, decoded any) error {
+// compareValues returns an error if null has become a number. With requiresMembers, sent must also have each member of decoded that is not null.
+func compareValues(sent, decoded any, requiresMembers bool) error {
 	switch decoded := decoded.(type) {
-	case float64:
+	case json.Number:
 		if sent == nil {
 			return errors.New("null is not a number")
+		}
+	case string: // The tag option "string" and decimal types write a number as text.
+		if _, err := strconv.ParseFloat(decoded, 64); err == nil {
+			return compareValues(sent, json.Number(decoded), requiresMembers)
 		}
 	case []any:
 		elements, _ := sent.([]any)
 		for index := range min(len(elements), len(decoded)) {
-			if err := checkNullNumbers(elements[index], decoded[index]); err != nil {
+			if err := compareValues(elements[index], decoded[index], requiresMembers); err != nil {
 				return payload.WithIndex(err, index)
 			}
 		}
 	case map[string]any:
-		for _, name := range slices.Sorted(maps.Keys(decoded)) {
-			if member, exists := findMember(sent, name); exists {
-				if err := checkNullNumbers(member, decoded[name]); err != nil {
-					return payload.WithField(err, name)
-				}
-			}
+		return compareMembers(sent, decoded, requiresMembers)
+	}
+	return nil
+}
+
+func compareMembers(sent any, decoded map[string]any, requiresMembers bool) error {
+	if _, isObject := sent.(map[string]any); !isObject && sent != nil {
+		return nil // The type decodes another form than it encodes.
+	}
+	for _, name := range slices.Sorted(maps.Keys(decoded)) {
+		var err error
+		if member, exists := findMember(sent, name); exists {
+			err = compareValues(member, decoded[name], requiresMembers)
+		} else if requiresMembers && decoded[name] != nil {
+			err = errors.New("it is missing")
+		}
+		if err != nil {
+			return payload.WithField(err, name)
 		}
 	}
 	return nil

@@ -11,7 +11,11 @@ import (
 type quote struct {
 	Price    int64  `json:"price"`
 	Discount *int64 `json:"discount"`
-	Fee      int64  `json:"fee,omitempty"`
+	Tax      *tax   `json:"tax"`
+}
+
+type tax struct {
+	Amount int64 `json:"amount,string"`
 }
 
 // The request is the transaction's ID.
