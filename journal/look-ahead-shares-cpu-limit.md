@@ -9,6 +9,8 @@
 **Fix.** The worker's watchdog counts the start of a look-ahead as progress, so it has the limits of the step that it anticipates.
 
 **What remains.** The look-ahead is still omitted if it exhausts a worker alone. The next stage then aborts with the inherited follow-up, as after a panic before its `StartOnAbort`. No other answer is possible: a program with one
-compensation for all stages is equal up to that point, and needs it. `GetParentAbort` names the stage. It is also omitted after a step of the stage has exhausted two workers and then succeeded, because an exit does not tell which part has failed.
+compensation for all stages is equal up to that point, and needs it. `GetParentAbort` names the stage. It is also omitted after a step of the stage has exhausted two workers and then succeeded, because an exit does not tell which part has failed
+(`TestKnownIssueRepeatedStepLeavesTheFollowUpOfACommittedStage`). Only that case gives a wrong answer: a next stage that fails alone has not reached its `StartOnAbort`, which ends its first step.
+Repeating the step with the look-ahead would only narrow it, and awaiting the first step of the next stage would let a paused deployment block `Terminate`. Neither was built.
 
 **Test.** `TestAbortAfterACostlyStageDoesNotCompensateIt`.
