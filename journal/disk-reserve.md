@@ -13,9 +13,9 @@ history before a snapshot frees its row. It also has a copy of the counters and 
 
 | Margins above the reserve | Effect |
 |---|---|
-| 2 | The node keeps half a margin of log, deletes its spare segments, replaces its snapshot every few seconds, and has the alarm `storage`. |
+| 2 | The node keeps half a margin of log, deletes its spare segments, replaces its snapshot every few seconds, and has the alarm `storage`. No shard moves to the group. |
 | 1 | Starts and messages above 1 KiB are refused. Large steps that start or continue wait. |
-| 0 | All messages are refused. Wake-ups and fetches wait, and so do [steps](limits-for-programs.md) that are large or cause further work. |
+| 0 | All messages are refused. Large answers and fetches wait, and so do [steps](limits-for-programs.md) that are large or cause further work. |
 | -0.5 | Only small last steps are left, with cancellations, terminations and deadlines. |
 
 The leader subtracts three times what it has logged in the last second, since no measurement shows that yet. Messages above 1 KiB are also refused at twice the limits of the state.
@@ -25,7 +25,16 @@ Log segments have at most 1/64 of the file system.
 
 - The first version ignored the rows in memory. The next snapshot wrote them, which used up the margin that was meant for small messages.
 - It paused wake-ups only once the reserve was reached. Twelve entries with 4 MiB of answers each were in flight by then, and a node used 102 MB of 64 MiB.
-  Each entry with wake-ups in flight now needs 16 MiB.
+- It then paced the allowance of the backlog by the free space. An independent test, by a model, found four holes, all from growth that another group causes:
+
+  | Hole | Fix |
+  |---|---|
+  | The answers of another group filled the home's disks: 12,000 reads of one value of 60 kB. | Each group announces how many bytes of answers may be in flight to it. Every entry carries these limits (`Entry.group_limits`), and `Apply` defers the excess, as it does for a full outbox. |
+  | A paused backlog also stopped lock grants, searches and deletions. | Those limits replace the pause. A grant takes effect at once, and only its delivery waits. |
+  | Small last steps were exempt in every group, so other groups could write without bound. | Only the home exempts them. Operations count as well as effects, and a client's start is refused for any group that its first step names. |
+  | A drain copied history into its target until that had no leader. | The source begins no move, and pauses the copy, while the target is within two margins of its reserve. |
+
+- With a small limit, an idle owner delivered one outbox of answers per second, because only its heartbeat logged an acknowledgment. It now proposes an entry for that.
 - A job with large stages ran down to the reserve, and so stopped the proofs of all contracts. It now stops where starts do.
 - A buffer could have 1 GiB on any disk, so on a small one it refused all starts before any sender. It now has at most a quarter of the state's limit on disk.
 - With the state counted once, 4,000 simultaneous deadlines needed 1.2 times its size, and two nodes ran out of space for a moment.
@@ -35,6 +44,6 @@ Log segments have at most 1/64 of the file system.
 
 **Cost.** A disk must have the reserve and one more margin free for starts to be admitted. A follower that lags, and the archive, need a snapshot sooner on a disk that is nearly full.
 
-**Limits.** A foreign process can still take the reserve. If the history fills the disks, the group admits starts again only as `retention` passes. If the counters and maps do, it needs larger disks or another group.
+**Limits.** A cancellation stays pending behind a deferred answer, which preceded it. A foreign process can still take the reserve. If the history fills the disks, the group admits starts again only as `retention` passes. If the counters and maps do, it needs larger disks or another group.
 
-**Tests.** `TestMessagesToWaitersLeaveAReserveOnDisk`, `TestWakeUpsAndFetchesLeaveAReserveOnDisk`, `TestHistoryOfAJobLeavesAReserveOnDisk` and `TestMapEntriesLeaveRoomForASnapshot`. They use `--inject-disk-bytes`, because a test may not be allowed to mount a file system.
+**Tests.** `TestMessagesToWaitersLeaveAReserveOnDisk`, `TestWakeUpsAndFetchesLeaveAReserveOnDisk`, `TestHistoryOfAJobLeavesAReserveOnDisk`, `TestMapEntriesLeaveRoomForASnapshot`, and those of `full_group_test.go`. They use `--inject-disk-bytes`, because a test may not be allowed to mount a file system.

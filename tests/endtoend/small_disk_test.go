@@ -80,15 +80,7 @@ func TestWakeUpsAndFetchesLeaveAReserveOnDisk(t *testing.T) {
 			}
 			_, err := h.client.Publish(h.ctx, newDocument("tariff", "notices", "tariff", publicationBytes))
 			h.requireNoError(err)
-			for previousBytes, stateBytes := 0, 0; stateBytes < smallDiskBytes/8 || stateBytes > previousBytes+largeDocumentBytes; {
-				time.Sleep(time.Second)
-				h.requireNoError(h.ctx.Err())
-				h.requireFreeDisks()
-				previousBytes, stateBytes = stateBytes, h.getGauge(0, "reprise_state_bytes")
-				if stateBytes >= smallDiskBytes {
-					t.Fatalf("the state has %d bytes, and the disks have %d", stateBytes, smallDiskBytes)
-				}
-			}
+			h.waitUntilStateIsSteady()
 			_, err = h.client.Terminate(h.ctx, contracts[len(contracts)-1].ID)
 			h.requireNoError(err)
 		})
@@ -134,4 +126,18 @@ func (h growthHarness) getStage(id string) int {
 	description, err := h.client.DescribeTransaction(h.ctx, id)
 	h.requireNoError(err)
 	return int(description.Stage)
+}
+
+// waitUntilStateIsSteady requires that the state of group 0 grows, and stops within the disks.
+func (h growthHarness) waitUntilStateIsSteady() {
+	h.Helper()
+	for previousBytes, stateBytes := 0, 0; stateBytes < smallDiskBytes/8 || stateBytes > previousBytes+largeDocumentBytes; {
+		time.Sleep(time.Second)
+		h.requireNoError(h.ctx.Err())
+		h.requireFreeDisks()
+		previousBytes, stateBytes = stateBytes, h.getGauge(0, "reprise_state_bytes")
+		if stateBytes >= smallDiskBytes {
+			h.Fatalf("the state has %d bytes, and the disks have %d", stateBytes, smallDiskBytes)
+		}
+	}
 }

@@ -50,6 +50,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 		return &s.result
 	}
 
+	s.shared.SetGroupLimits(entry.GroupLimits)
 	s.applyBackupCut(entry)
 	s.home.SetRandomSeed(entry.RandomSeed)
 	s.expireDrain(entry)
@@ -64,6 +65,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 		s.catalog.SetExclusion(entry.Exclusion)
 	}
 	applyEach(s, entry.Acknowledgments, s.applyAcknowledgment)
+	s.holds.ScheduleAllAnswers()
 
 	// A scheduled start releases its reserved ID and deployment only after its transaction is open. Starts precede
 	// messages and cancellations, so that those find a transaction that starts in the same entry.
@@ -235,5 +237,4 @@ func (s *State) runControl(allowance int, deferredDeadlines []uint64) {
 
 func (s *State) applyAcknowledgment(acknowledgment *enginepb.Acknowledgment) {
 	s.exchange.TrimOutbox(acknowledgment)
-	s.holds.ScheduleAnswers(int(acknowledgment.Group))
 }

@@ -35,6 +35,7 @@ type Usage struct {
 	// RecordBytes is the size of the records of all tables, including MessageBytes and OutboxBytes.
 	RecordBytes, MessageBytes, OutboxBytes int
 	MessageCount                           int
+	DeferredAnswerCount                    int
 	// ChildStartCount counts the starts that programs have requested, and that are not yet open.
 	ChildStartCount int
 	// DiskBytes and MessageDiskBytes are the parts of RecordBytes and MessageBytes that this replica does not have in memory.
@@ -48,6 +49,7 @@ func (s *State) GetUsage() Usage {
 		OpenTransactionCount: s.home.GetOpenTransactionCount(),
 		ParticipationCount:   s.holds.GetParticipationCount() + s.home.GetParticipationCount(),
 		LeaderWorkCount:      s.home.GetLeaderWorkCount() + s.children.GetLeaderWorkCount(),
+		DeferredAnswerCount:  s.holds.GetDeferredAnswerCount(),
 		ChildStartCount:      s.children.GetLeaderWorkCount(),
 		MessageBytes:         s.channel.GetMessageBytes(),
 		RecordBytes:          s.registry.GetLiveByteCount(),
@@ -62,6 +64,9 @@ func (s *State) GetUsage() Usage {
 func (s *State) GetLastVersion2HistorySequence() uint64 {
 	return s.shared.Root.LastVersion2HistorySequence
 }
+
+// RefusesShards reports whether the last entry has refuses_shards for group.
+func (s *State) RefusesShards(group int) bool { return s.shared.GetGroupLimit(group).RefusesShards }
 
 // HasBacklog reports whether a task waits for Entry.BacklogAllowance.
 func (s *State) HasBacklog() bool { return s.tasks.HasTasks(tasks.Backlog) }

@@ -191,7 +191,7 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 	d.chunks = streams.NewInbox(d.proposals, d.scheduler, d.steps.PredictAnswers)
 	d.streams = streams.New(streams.Config{
 		Loop: d.stage, State: d.state, Link: d.link, Peers: d.peers, Outputs: d.outputs,
-		Chunks: d.chunks, GetFreeBytes: d.gate.GetFreeBytes,
+		Chunks: d.chunks, GetCapacity: d.gate.GetCapacity,
 	})
 }
 
@@ -210,7 +210,7 @@ func (d *dispatcher) createEntryComponents(c DispatcherConfig, initial *initialS
 		Loop: d.stage, Propose: c.Log.Propose, Outputs: d.outputs, Clock: d.clock, State: d.state, Proposals: d.proposals,
 		Allowances: d.allowances, Configuration: d.configuration, Backups: d.backups, ArchiveEpochs: d.archiveEpochs,
 		AppendAcknowledgments: d.streams.AppendAcknowledgments, SelectFetchAttester: d.fetches.GetGate().SelectAttester,
-		ListDeferredDeadlines: d.fetches.ListDeferredDeadlines,
+		ListDeferredDeadlines: d.fetches.ListDeferredDeadlines, ListGroupLimits: d.gate.ListGroupLimits,
 	})
 }
 
@@ -293,7 +293,6 @@ func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 	})
 	// The outboxes are measured before the entry's callbacks and admission, which may propose a step.
 	d.congestion.HandleApplied()
-	d.allowances.SetSpareDiskBytes(d.load.GetSpareDiskBytes(0))
 	// The proposer verifies that the entry is the oldest proposal before admission acknowledges its writes.
 	commitDelay := d.proposals.GetCommitDelay()
 	entry := d.proposer.HandleApplied(applied)
@@ -355,6 +354,9 @@ func (d *dispatcher) handleTick() {
 	d.failures.HandleTick(now)
 	d.fetches.HandleTick(now)
 	d.streams.HandleTick(now)
+	if d.state.Usage.DeferredAnswerCount > 0 && d.proposals.IsEmpty() && d.streams.HasNewAcknowledgment() {
+		d.proposals.ReserveEntry(0) // The answers wait until an entry trims the outbox.
+	}
 	d.congestion.UpdateLags(d.streams.GetLag, 2*d.scheduler.GetMaxWait(scheduler.ClassMessage))
 	d.steps.HandleTick()
 	d.admission.HandleTick()

@@ -50,7 +50,7 @@ func (l *Leader) copyHistory() {
 	if c == nil {
 		work.unproposed = nil
 	}
-	if c == nil || l.isClosed || work.isReading || state.IsQuiesced() {
+	if c == nil || l.isClosed || work.isReading || state.IsQuiesced() || state.RefusesShards(int(c.Target)) {
 		return
 	}
 	if work.copyNumber != c.Number {

@@ -304,7 +304,9 @@ type Entry struct {
 	PlacementChange *PlacementChange  `protobuf:"bytes,150,opt,name=placement_change,json=placementChange,proto3" json:"placement_change,omitempty"`
 	HandoverUpdates []*HandoverUpdate `protobuf:"bytes,158,rep,name=handover_updates,json=handoverUpdates,proto3" json:"handover_updates,omitempty"`
 	// The group has taken part in a move, so its shard map need not be the initial one.
-	FollowsMove   bool `protobuf:"varint,159,opt,name=follows_move,json=followsMove,proto3" json:"follows_move,omitempty"`
+	FollowsMove bool `protobuf:"varint,159,opt,name=follows_move,json=followsMove,proto3" json:"follows_move,omitempty"`
+	// The groups whose disks are nearly full, which may include this one. The limits apply to this entry alone.
+	GroupLimits   []*GroupLimit `protobuf:"bytes,160,rep,name=group_limits,json=groupLimits,proto3" json:"group_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +684,75 @@ func (x *Entry) GetFollowsMove() bool {
 	return false
 }
 
+func (x *Entry) GetGroupLimits() []*GroupLimit {
+	if x != nil {
+		return x.GroupLimits
+	}
+	return nil
+}
+
+type GroupLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// A large answer to a transaction of group is deferred once the outbox to it and the answers of a budget have this size.
+	AnswerBytes uint64 `protobuf:"varint,2,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`
+	// No move to group begins.
+	RefusesShards bool `protobuf:"varint,3,opt,name=refuses_shards,json=refusesShards,proto3" json:"refuses_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupLimit) Reset() {
+	*x = GroupLimit{}
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupLimit) ProtoMessage() {}
+
+func (x *GroupLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupLimit.ProtoReflect.Descriptor instead.
+func (*GroupLimit) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GroupLimit) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupLimit) GetAnswerBytes() uint64 {
+	if x != nil {
+		return x.AnswerBytes
+	}
+	return 0
+}
+
+func (x *GroupLimit) GetRefusesShards() bool {
+	if x != nil {
+		return x.RefusesShards
+	}
+	return false
+}
+
 // BackupCut makes the state before its entry the group's part of a backup. It is void unless epoch is above
 // the group's.
 type BackupCut struct {
@@ -695,7 +766,7 @@ type BackupCut struct {
 
 func (x *BackupCut) Reset() {
 	*x = BackupCut{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +778,7 @@ func (x *BackupCut) String() string {
 func (*BackupCut) ProtoMessage() {}
 
 func (x *BackupCut) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[1]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +791,7 @@ func (x *BackupCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCut.ProtoReflect.Descriptor instead.
 func (*BackupCut) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BackupCut) GetEpoch() uint64 {
@@ -751,7 +822,7 @@ type DeploymentChange struct {
 
 func (x *DeploymentChange) Reset() {
 	*x = DeploymentChange{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +834,7 @@ func (x *DeploymentChange) String() string {
 func (*DeploymentChange) ProtoMessage() {}
 
 func (x *DeploymentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +847,7 @@ func (x *DeploymentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeploymentChange.ProtoReflect.Descriptor instead.
 func (*DeploymentChange) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeploymentChange) GetDigest() []byte {
@@ -826,7 +897,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +909,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +922,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Migration) GetTransaction() uint64 {
@@ -923,7 +994,7 @@ type DeadlineChange struct {
 
 func (x *DeadlineChange) Reset() {
 	*x = DeadlineChange{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1006,7 @@ func (x *DeadlineChange) String() string {
 func (*DeadlineChange) ProtoMessage() {}
 
 func (x *DeadlineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1019,7 @@ func (x *DeadlineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlineChange.ProtoReflect.Descriptor instead.
 func (*DeadlineChange) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeadlineChange) GetTransactionId() string {
@@ -985,7 +1056,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1068,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1081,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Exclusion) GetSlot() uint32 {
@@ -1045,7 +1116,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1128,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1141,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Acknowledgment) GetGroup() uint32 {
@@ -1108,7 +1179,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1191,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1204,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Start) GetId() string {
@@ -1217,7 +1288,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1300,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1313,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Message) GetContent() *MessageContent {
@@ -1304,7 +1375,7 @@ type MessageContent struct {
 
 func (x *MessageContent) Reset() {
 	*x = MessageContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1387,7 @@ func (x *MessageContent) String() string {
 func (*MessageContent) ProtoMessage() {}
 
 func (x *MessageContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1400,7 @@ func (x *MessageContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageContent.ProtoReflect.Descriptor instead.
 func (*MessageContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MessageContent) GetAddress() []byte {
@@ -1396,7 +1467,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1479,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1492,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetGroup() uint32 {
@@ -1460,7 +1531,7 @@ type ChunkContent struct {
 
 func (x *ChunkContent) Reset() {
 	*x = ChunkContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1543,7 @@ func (x *ChunkContent) String() string {
 func (*ChunkContent) ProtoMessage() {}
 
 func (x *ChunkContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1556,7 @@ func (x *ChunkContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkContent.ProtoReflect.Descriptor instead.
 func (*ChunkContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChunkContent) GetClock() int64 {
@@ -1565,7 +1636,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1648,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1661,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupMessage) GetKind() GroupMessageKind {
@@ -1730,7 +1801,7 @@ type DeadlockVictim struct {
 
 func (x *DeadlockVictim) Reset() {
 	*x = DeadlockVictim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1813,7 @@ func (x *DeadlockVictim) String() string {
 func (*DeadlockVictim) ProtoMessage() {}
 
 func (x *DeadlockVictim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1826,7 @@ func (x *DeadlockVictim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlockVictim.ProtoReflect.Descriptor instead.
 func (*DeadlockVictim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeadlockVictim) GetTransaction() uint64 {
@@ -1794,7 +1865,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1877,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1890,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecipientQuery) GetMessage() uint64 {
@@ -1889,7 +1960,7 @@ type CursorQuery struct {
 
 func (x *CursorQuery) Reset() {
 	*x = CursorQuery{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1972,7 @@ func (x *CursorQuery) String() string {
 func (*CursorQuery) ProtoMessage() {}
 
 func (x *CursorQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1985,7 @@ func (x *CursorQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CursorQuery.ProtoReflect.Descriptor instead.
 func (*CursorQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CursorQuery) GetTransactionId() string {
@@ -1955,7 +2026,7 @@ type TopicMessage struct {
 
 func (x *TopicMessage) Reset() {
 	*x = TopicMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2038,7 @@ func (x *TopicMessage) String() string {
 func (*TopicMessage) ProtoMessage() {}
 
 func (x *TopicMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2051,7 @@ func (x *TopicMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicMessage.ProtoReflect.Descriptor instead.
 func (*TopicMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TopicMessage) GetGeneration() uint64 {
@@ -2064,7 +2135,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2147,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2160,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Failure) GetCode() string {
@@ -2116,7 +2187,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2199,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2212,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchReply) GetTransaction() uint64 {
@@ -2171,7 +2242,7 @@ type FetchClaim struct {
 
 func (x *FetchClaim) Reset() {
 	*x = FetchClaim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2254,7 @@ func (x *FetchClaim) String() string {
 func (*FetchClaim) ProtoMessage() {}
 
 func (x *FetchClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2267,7 @@ func (x *FetchClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
 func (*FetchClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchClaim) GetTransaction() uint64 {
@@ -2241,7 +2312,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2324,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2337,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Step) GetTransaction() uint64 {
@@ -2334,7 +2405,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2417,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2430,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Decision) GetTransaction() uint64 {
@@ -2394,7 +2465,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xc1\x14\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x84\x15\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2452,7 +2523,13 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x10deadlock_victims\x18\x87\x01 \x03(\v2!.reprise.engine.v1.DeadlockVictimR\x0fdeadlockVictims\x12N\n" +
 	"\x10placement_change\x18\x96\x01 \x01(\v2\".reprise.engine.v1.PlacementChangeR\x0fplacementChange\x12M\n" +
 	"\x10handover_updates\x18\x9e\x01 \x03(\v2!.reprise.engine.v1.HandoverUpdateR\x0fhandoverUpdates\x12\"\n" +
-	"\ffollows_move\x18\x9f\x01 \x01(\bR\vfollowsMove\"5\n" +
+	"\ffollows_move\x18\x9f\x01 \x01(\bR\vfollowsMove\x12A\n" +
+	"\fgroup_limits\x18\xa0\x01 \x03(\v2\x1d.reprise.engine.v1.GroupLimitR\vgroupLimits\"l\n" +
+	"\n" +
+	"GroupLimit\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
+	"\fanswer_bytes\x18\x02 \x01(\x04R\vanswerBytes\x12%\n" +
+	"\x0erefuses_shards\x18\x03 \x01(\bR\rrefusesShards\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xbd\x01\n" +
@@ -2660,101 +2737,103 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(DeploymentAction)(0),        // 0: reprise.engine.v1.DeploymentAction
 	(GroupMessageKind)(0),        // 1: reprise.engine.v1.GroupMessageKind
 	(*Entry)(nil),                // 2: reprise.engine.v1.Entry
-	(*BackupCut)(nil),            // 3: reprise.engine.v1.BackupCut
-	(*DeploymentChange)(nil),     // 4: reprise.engine.v1.DeploymentChange
-	(*Migration)(nil),            // 5: reprise.engine.v1.Migration
-	(*DeadlineChange)(nil),       // 6: reprise.engine.v1.DeadlineChange
-	(*Exclusion)(nil),            // 7: reprise.engine.v1.Exclusion
-	(*Acknowledgment)(nil),       // 8: reprise.engine.v1.Acknowledgment
-	(*Start)(nil),                // 9: reprise.engine.v1.Start
-	(*Message)(nil),              // 10: reprise.engine.v1.Message
-	(*MessageContent)(nil),       // 11: reprise.engine.v1.MessageContent
-	(*Chunk)(nil),                // 12: reprise.engine.v1.Chunk
-	(*ChunkContent)(nil),         // 13: reprise.engine.v1.ChunkContent
-	(*GroupMessage)(nil),         // 14: reprise.engine.v1.GroupMessage
-	(*DeadlockVictim)(nil),       // 15: reprise.engine.v1.DeadlockVictim
-	(*RecipientQuery)(nil),       // 16: reprise.engine.v1.RecipientQuery
-	(*CursorQuery)(nil),          // 17: reprise.engine.v1.CursorQuery
-	(*TopicMessage)(nil),         // 18: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),              // 19: reprise.engine.v1.Failure
-	(*FetchReply)(nil),           // 20: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),           // 21: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                 // 22: reprise.engine.v1.Step
-	(*Decision)(nil),             // 23: reprise.engine.v1.Decision
-	(*QuarantineRelease)(nil),    // 24: reprise.engine.v1.QuarantineRelease
-	(*PhaseChange)(nil),          // 25: reprise.engine.v1.PhaseChange
-	(*FetchResolution)(nil),      // 26: reprise.engine.v1.FetchResolution
-	(*RestoreUpdate)(nil),        // 27: reprise.engine.v1.RestoreUpdate
-	(*ShardMap)(nil),             // 28: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),        // 29: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),           // 30: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),          // 31: reprise.engine.v1.FetchUpdate
-	(*PlacementChange)(nil),      // 32: reprise.engine.v1.PlacementChange
-	(*HandoverUpdate)(nil),       // 33: reprise.engine.v1.HandoverUpdate
-	(*programpb.Manifest)(nil),   // 34: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil),  // 35: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil),  // 36: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),     // 37: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),     // 38: reprise.program.v1.Choice
-	(*WaitCheck)(nil),            // 39: reprise.engine.v1.WaitCheck
-	(*HandoverMessage)(nil),      // 40: reprise.engine.v1.HandoverMessage
-	(*programpb.SelectCase)(nil), // 41: reprise.program.v1.SelectCase
+	(*GroupLimit)(nil),           // 3: reprise.engine.v1.GroupLimit
+	(*BackupCut)(nil),            // 4: reprise.engine.v1.BackupCut
+	(*DeploymentChange)(nil),     // 5: reprise.engine.v1.DeploymentChange
+	(*Migration)(nil),            // 6: reprise.engine.v1.Migration
+	(*DeadlineChange)(nil),       // 7: reprise.engine.v1.DeadlineChange
+	(*Exclusion)(nil),            // 8: reprise.engine.v1.Exclusion
+	(*Acknowledgment)(nil),       // 9: reprise.engine.v1.Acknowledgment
+	(*Start)(nil),                // 10: reprise.engine.v1.Start
+	(*Message)(nil),              // 11: reprise.engine.v1.Message
+	(*MessageContent)(nil),       // 12: reprise.engine.v1.MessageContent
+	(*Chunk)(nil),                // 13: reprise.engine.v1.Chunk
+	(*ChunkContent)(nil),         // 14: reprise.engine.v1.ChunkContent
+	(*GroupMessage)(nil),         // 15: reprise.engine.v1.GroupMessage
+	(*DeadlockVictim)(nil),       // 16: reprise.engine.v1.DeadlockVictim
+	(*RecipientQuery)(nil),       // 17: reprise.engine.v1.RecipientQuery
+	(*CursorQuery)(nil),          // 18: reprise.engine.v1.CursorQuery
+	(*TopicMessage)(nil),         // 19: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),              // 20: reprise.engine.v1.Failure
+	(*FetchReply)(nil),           // 21: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),           // 22: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                 // 23: reprise.engine.v1.Step
+	(*Decision)(nil),             // 24: reprise.engine.v1.Decision
+	(*QuarantineRelease)(nil),    // 25: reprise.engine.v1.QuarantineRelease
+	(*PhaseChange)(nil),          // 26: reprise.engine.v1.PhaseChange
+	(*FetchResolution)(nil),      // 27: reprise.engine.v1.FetchResolution
+	(*RestoreUpdate)(nil),        // 28: reprise.engine.v1.RestoreUpdate
+	(*ShardMap)(nil),             // 29: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),        // 30: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),           // 31: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),          // 32: reprise.engine.v1.FetchUpdate
+	(*PlacementChange)(nil),      // 33: reprise.engine.v1.PlacementChange
+	(*HandoverUpdate)(nil),       // 34: reprise.engine.v1.HandoverUpdate
+	(*programpb.Manifest)(nil),   // 35: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil),  // 36: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil),  // 37: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),     // 38: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),     // 39: reprise.program.v1.Choice
+	(*WaitCheck)(nil),            // 40: reprise.engine.v1.WaitCheck
+	(*HandoverMessage)(nil),      // 41: reprise.engine.v1.HandoverMessage
+	(*programpb.SelectCase)(nil), // 42: reprise.program.v1.SelectCase
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	24, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
-	25, // 1: reprise.engine.v1.Entry.phase_change:type_name -> reprise.engine.v1.PhaseChange
-	4,  // 2: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
-	7,  // 3: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
-	8,  // 4: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
-	9,  // 5: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
-	10, // 6: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
-	12, // 7: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	26, // 8: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
-	20, // 9: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	22, // 10: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
-	5,  // 11: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	6,  // 12: reprise.engine.v1.Entry.deadline_changes:type_name -> reprise.engine.v1.DeadlineChange
-	21, // 13: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	23, // 14: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
-	3,  // 15: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
-	27, // 16: reprise.engine.v1.Entry.restore_updates:type_name -> reprise.engine.v1.RestoreUpdate
-	28, // 17: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	29, // 18: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	30, // 19: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	31, // 20: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
-	15, // 21: reprise.engine.v1.Entry.deadlock_victims:type_name -> reprise.engine.v1.DeadlockVictim
-	32, // 22: reprise.engine.v1.Entry.placement_change:type_name -> reprise.engine.v1.PlacementChange
-	33, // 23: reprise.engine.v1.Entry.handover_updates:type_name -> reprise.engine.v1.HandoverUpdate
-	34, // 24: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 25: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	22, // 26: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	11, // 27: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	35, // 28: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	14, // 29: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	1,  // 30: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	36, // 31: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	37, // 32: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	38, // 33: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	39, // 34: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	19, // 35: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	18, // 36: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	16, // 37: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	17, // 38: reprise.engine.v1.GroupMessage.cursors:type_name -> reprise.engine.v1.CursorQuery
-	40, // 39: reprise.engine.v1.GroupMessage.handover:type_name -> reprise.engine.v1.HandoverMessage
-	41, // 40: reprise.engine.v1.CursorQuery.cursors:type_name -> reprise.program.v1.SelectCase
-	11, // 41: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	38, // 42: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	19, // 43: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	25, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
+	26, // 1: reprise.engine.v1.Entry.phase_change:type_name -> reprise.engine.v1.PhaseChange
+	5,  // 2: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
+	8,  // 3: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
+	9,  // 4: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
+	10, // 5: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
+	11, // 6: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
+	13, // 7: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
+	27, // 8: reprise.engine.v1.Entry.fetch_resolutions:type_name -> reprise.engine.v1.FetchResolution
+	21, // 9: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	23, // 10: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	6,  // 11: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
+	7,  // 12: reprise.engine.v1.Entry.deadline_changes:type_name -> reprise.engine.v1.DeadlineChange
+	22, // 13: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	24, // 14: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
+	4,  // 15: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	28, // 16: reprise.engine.v1.Entry.restore_updates:type_name -> reprise.engine.v1.RestoreUpdate
+	29, // 17: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	30, // 18: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	31, // 19: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	32, // 20: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	16, // 21: reprise.engine.v1.Entry.deadlock_victims:type_name -> reprise.engine.v1.DeadlockVictim
+	33, // 22: reprise.engine.v1.Entry.placement_change:type_name -> reprise.engine.v1.PlacementChange
+	34, // 23: reprise.engine.v1.Entry.handover_updates:type_name -> reprise.engine.v1.HandoverUpdate
+	3,  // 24: reprise.engine.v1.Entry.group_limits:type_name -> reprise.engine.v1.GroupLimit
+	35, // 25: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 26: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	23, // 27: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	12, // 28: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	36, // 29: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	15, // 30: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	1,  // 31: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	37, // 32: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	38, // 33: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	39, // 34: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	40, // 35: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	20, // 36: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	19, // 37: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	17, // 38: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	18, // 39: reprise.engine.v1.GroupMessage.cursors:type_name -> reprise.engine.v1.CursorQuery
+	41, // 40: reprise.engine.v1.GroupMessage.handover:type_name -> reprise.engine.v1.HandoverMessage
+	42, // 41: reprise.engine.v1.CursorQuery.cursors:type_name -> reprise.program.v1.SelectCase
+	12, // 42: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	39, // 43: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	20, // 44: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2771,14 +2850,14 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_start_proto_init()
 	file_reprise_engine_v1_quarantine_proto_init()
 	file_reprise_engine_v1_upgrade_proto_init()
-	file_reprise_engine_v1_log_proto_msgTypes[21].OneofWrappers = []any{}
+	file_reprise_engine_v1_log_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,77 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Capacity tells another group what it may add to the sender's. Every field is set, because the parts of a frame are merged.
+type Capacity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What steps may add within a second without a query: by all limits, and by that of the disks.
+	FreeBytes     *int64 `protobuf:"zigzag64,1,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	FreeDiskBytes *int64 `protobuf:"zigzag64,2,opt,name=free_disk_bytes,json=freeDiskBytes,proto3,oneof" json:"free_disk_bytes,omitempty"`
+	// These are the fields of reprise.engine.v1.GroupLimit.
+	AnswerBytes   *uint64 `protobuf:"varint,3,opt,name=answer_bytes,json=answerBytes,proto3,oneof" json:"answer_bytes,omitempty"`
+	RefusesShards *bool   `protobuf:"varint,4,opt,name=refuses_shards,json=refusesShards,proto3,oneof" json:"refuses_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Capacity) Reset() {
+	*x = Capacity{}
+	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Capacity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Capacity) ProtoMessage() {}
+
+func (x *Capacity) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
+func (*Capacity) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_capacity_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Capacity) GetFreeBytes() int64 {
+	if x != nil && x.FreeBytes != nil {
+		return *x.FreeBytes
+	}
+	return 0
+}
+
+func (x *Capacity) GetFreeDiskBytes() int64 {
+	if x != nil && x.FreeDiskBytes != nil {
+		return *x.FreeDiskBytes
+	}
+	return 0
+}
+
+func (x *Capacity) GetAnswerBytes() uint64 {
+	if x != nil && x.AnswerBytes != nil {
+		return *x.AnswerBytes
+	}
+	return 0
+}
+
+func (x *Capacity) GetRefusesShards() bool {
+	if x != nil && x.RefusesShards != nil {
+		return *x.RefusesShards
+	}
+	return false
+}
+
 // CapacityQuery asks whether the receiver's limits admit what one step would add to it.
 type CapacityQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -44,7 +115,7 @@ type CapacityQuery struct {
 
 func (x *CapacityQuery) Reset() {
 	*x = CapacityQuery{}
-	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[0]
+	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -56,7 +127,7 @@ func (x *CapacityQuery) String() string {
 func (*CapacityQuery) ProtoMessage() {}
 
 func (x *CapacityQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[0]
+	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -69,7 +140,7 @@ func (x *CapacityQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityQuery.ProtoReflect.Descriptor instead.
 func (*CapacityQuery) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_capacity_proto_rawDescGZIP(), []int{0}
+	return file_reprise_peer_v1_capacity_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *CapacityQuery) GetId() uint64 {
@@ -132,7 +203,7 @@ type CapacityReply struct {
 
 func (x *CapacityReply) Reset() {
 	*x = CapacityReply{}
-	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[1]
+	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -144,7 +215,7 @@ func (x *CapacityReply) String() string {
 func (*CapacityReply) ProtoMessage() {}
 
 func (x *CapacityReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[1]
+	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -157,7 +228,7 @@ func (x *CapacityReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapacityReply.ProtoReflect.Descriptor instead.
 func (*CapacityReply) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_capacity_proto_rawDescGZIP(), []int{1}
+	return file_reprise_peer_v1_capacity_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CapacityReply) GetId() uint64 {
@@ -187,7 +258,7 @@ type DiskSpace struct {
 
 func (x *DiskSpace) Reset() {
 	*x = DiskSpace{}
-	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[2]
+	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +270,7 @@ func (x *DiskSpace) String() string {
 func (*DiskSpace) ProtoMessage() {}
 
 func (x *DiskSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[2]
+	mi := &file_reprise_peer_v1_capacity_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +283,7 @@ func (x *DiskSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskSpace.ProtoReflect.Descriptor instead.
 func (*DiskSpace) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_capacity_proto_rawDescGZIP(), []int{2}
+	return file_reprise_peer_v1_capacity_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiskSpace) GetSizeBytes() int64 {
@@ -240,7 +311,17 @@ var File_reprise_peer_v1_capacity_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_capacity_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/peer/v1/capacity.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xb3\x02\n" +
+	"\x1ereprise/peer/v1/capacity.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xf6\x01\n" +
+	"\bCapacity\x12\"\n" +
+	"\n" +
+	"free_bytes\x18\x01 \x01(\x12H\x00R\tfreeBytes\x88\x01\x01\x12+\n" +
+	"\x0ffree_disk_bytes\x18\x02 \x01(\x12H\x01R\rfreeDiskBytes\x88\x01\x01\x12&\n" +
+	"\fanswer_bytes\x18\x03 \x01(\x04H\x02R\vanswerBytes\x88\x01\x01\x12*\n" +
+	"\x0erefuses_shards\x18\x04 \x01(\bH\x03R\rrefusesShards\x88\x01\x01B\r\n" +
+	"\v_free_bytesB\x12\n" +
+	"\x10_free_disk_bytesB\x0f\n" +
+	"\r_answer_bytesB\x11\n" +
+	"\x0f_refuses_shards\"\xb3\x02\n" +
 	"\rCapacityQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x13disk_margin_percent\x18\x02 \x01(\x11H\x00R\x11diskMarginPercent\x88\x01\x01\x12=\n" +
@@ -274,15 +355,16 @@ func file_reprise_peer_v1_capacity_proto_rawDescGZIP() []byte {
 	return file_reprise_peer_v1_capacity_proto_rawDescData
 }
 
-var file_reprise_peer_v1_capacity_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_reprise_peer_v1_capacity_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_reprise_peer_v1_capacity_proto_goTypes = []any{
-	(*CapacityQuery)(nil),           // 0: reprise.peer.v1.CapacityQuery
-	(*CapacityReply)(nil),           // 1: reprise.peer.v1.CapacityReply
-	(*DiskSpace)(nil),               // 2: reprise.peer.v1.DiskSpace
-	(*enginepb.MessageContent)(nil), // 3: reprise.engine.v1.MessageContent
+	(*Capacity)(nil),                // 0: reprise.peer.v1.Capacity
+	(*CapacityQuery)(nil),           // 1: reprise.peer.v1.CapacityQuery
+	(*CapacityReply)(nil),           // 2: reprise.peer.v1.CapacityReply
+	(*DiskSpace)(nil),               // 3: reprise.peer.v1.DiskSpace
+	(*enginepb.MessageContent)(nil), // 4: reprise.engine.v1.MessageContent
 }
 var file_reprise_peer_v1_capacity_proto_depIdxs = []int32{
-	3, // 0: reprise.peer.v1.CapacityQuery.messages:type_name -> reprise.engine.v1.MessageContent
+	4, // 0: reprise.peer.v1.CapacityQuery.messages:type_name -> reprise.engine.v1.MessageContent
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -296,13 +378,14 @@ func file_reprise_peer_v1_capacity_proto_init() {
 		return
 	}
 	file_reprise_peer_v1_capacity_proto_msgTypes[0].OneofWrappers = []any{}
+	file_reprise_peer_v1_capacity_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_peer_v1_capacity_proto_rawDesc), len(file_reprise_peer_v1_capacity_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

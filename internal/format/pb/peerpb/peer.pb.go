@@ -73,9 +73,8 @@ type Frame struct {
 	// The answer if it has not: the transmission of that frame.
 	IncompleteTransmission uint64 `protobuf:"varint,52,opt,name=incomplete_transmission,json=incompleteTransmission,proto3" json:"incomplete_transmission,omitempty"`
 	// Accompanies acknowledged_sequence: for how many microseconds the oldest chunk has waited for the sender's log.
-	QueueDelay *uint64 `protobuf:"varint,90,opt,name=queue_delay,json=queueDelay,proto3,oneof" json:"queue_delay,omitempty"`
-	// How many bytes the receiver's steps may add to the sender's group within a second, without a query.
-	FreeBytes       *int64           `protobuf:"zigzag64,91,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	QueueDelay      *uint64          `protobuf:"varint,90,opt,name=queue_delay,json=queueDelay,proto3,oneof" json:"queue_delay,omitempty"`
+	Capacity        *Capacity        `protobuf:"bytes,94,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	CapacityQueries []*CapacityQuery `protobuf:"bytes,92,rep,name=capacity_queries,json=capacityQueries,proto3" json:"capacity_queries,omitempty"`
 	CapacityReplies []*CapacityReply `protobuf:"bytes,93,rep,name=capacity_replies,json=capacityReplies,proto3" json:"capacity_replies,omitempty"`
 	// Between the coordinator of a read and leaders.
@@ -302,11 +301,11 @@ func (x *Frame) GetQueueDelay() uint64 {
 	return 0
 }
 
-func (x *Frame) GetFreeBytes() int64 {
-	if x != nil && x.FreeBytes != nil {
-		return *x.FreeBytes
+func (x *Frame) GetCapacity() *Capacity {
+	if x != nil {
+		return x.Capacity
 	}
-	return 0
+	return nil
 }
 
 func (x *Frame) GetCapacityQueries() []*CapacityQuery {
@@ -1716,7 +1715,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/capacity.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xcd\x0f\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/capacity.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xd7\x0f\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1748,9 +1747,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\rsent_sequence\x183 \x01(\x04R\fsentSequence\x127\n" +
 	"\x17incomplete_transmission\x184 \x01(\x04R\x16incompleteTransmission\x12$\n" +
 	"\vqueue_delay\x18Z \x01(\x04H\x03R\n" +
-	"queueDelay\x88\x01\x01\x12\"\n" +
-	"\n" +
-	"free_bytes\x18[ \x01(\x12H\x04R\tfreeBytes\x88\x01\x01\x12I\n" +
+	"queueDelay\x88\x01\x01\x125\n" +
+	"\bcapacity\x18^ \x01(\v2\x19.reprise.peer.v1.CapacityR\bcapacity\x12I\n" +
 	"\x10capacity_queries\x18\\ \x03(\v2\x1e.reprise.peer.v1.CapacityQueryR\x0fcapacityQueries\x12I\n" +
 	"\x10capacity_replies\x18] \x03(\v2\x1e.reprise.peer.v1.CapacityReplyR\x0fcapacityReplies\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
@@ -1761,8 +1759,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\f_leader_slotB\x14\n" +
 	"\x12_received_sequenceB\x13\n" +
 	"\x11_shard_map_digestB\x0e\n" +
-	"\f_queue_delayB\r\n" +
-	"\v_free_bytes\"\xbe\x04\n" +
+	"\f_queue_delayJ\x04\b[\x10\\\"\xbe\x04\n" +
 	"\x06Packet\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
 	"\vdestination\x18\x02 \x01(\rR\vdestination\x12\x16\n" +
@@ -1930,12 +1927,13 @@ var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*AttemptCounts_Endpoint)(nil), // 15: reprise.peer.v1.AttemptCounts.Endpoint
 	(*enginepb.Chunk)(nil),         // 16: reprise.engine.v1.Chunk
 	(*archivepb.Point)(nil),        // 17: reprise.archive.v1.Point
-	(*CapacityQuery)(nil),          // 18: reprise.peer.v1.CapacityQuery
-	(*CapacityReply)(nil),          // 19: reprise.peer.v1.CapacityReply
-	(*DeadlockQuery)(nil),          // 20: reprise.peer.v1.DeadlockQuery
-	(*DeadlockReply)(nil),          // 21: reprise.peer.v1.DeadlockReply
-	(*enginepb.Configuration)(nil), // 22: reprise.engine.v1.Configuration
-	(*DiskSpace)(nil),              // 23: reprise.peer.v1.DiskSpace
+	(*Capacity)(nil),               // 18: reprise.peer.v1.Capacity
+	(*CapacityQuery)(nil),          // 19: reprise.peer.v1.CapacityQuery
+	(*CapacityReply)(nil),          // 20: reprise.peer.v1.CapacityReply
+	(*DeadlockQuery)(nil),          // 21: reprise.peer.v1.DeadlockQuery
+	(*DeadlockReply)(nil),          // 22: reprise.peer.v1.DeadlockReply
+	(*enginepb.Configuration)(nil), // 23: reprise.engine.v1.Configuration
+	(*DiskSpace)(nil),              // 24: reprise.peer.v1.DiskSpace
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
@@ -1950,24 +1948,25 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	13, // 9: reprise.peer.v1.Frame.attempt_counts:type_name -> reprise.peer.v1.AttemptCounts
 	16, // 10: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
 	17, // 11: reprise.peer.v1.Frame.archive_points:type_name -> reprise.archive.v1.Point
-	18, // 12: reprise.peer.v1.Frame.capacity_queries:type_name -> reprise.peer.v1.CapacityQuery
-	19, // 13: reprise.peer.v1.Frame.capacity_replies:type_name -> reprise.peer.v1.CapacityReply
-	10, // 14: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	11, // 15: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	20, // 16: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
-	21, // 17: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
-	1,  // 18: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	3,  // 19: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	22, // 20: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	23, // 21: reprise.peer.v1.Status.disk_space:type_name -> reprise.peer.v1.DiskSpace
-	9,  // 22: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	15, // 23: reprise.peer.v1.AttemptCounts.endpoints:type_name -> reprise.peer.v1.AttemptCounts.Endpoint
-	12, // 24: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 12: reprise.peer.v1.Frame.capacity:type_name -> reprise.peer.v1.Capacity
+	19, // 13: reprise.peer.v1.Frame.capacity_queries:type_name -> reprise.peer.v1.CapacityQuery
+	20, // 14: reprise.peer.v1.Frame.capacity_replies:type_name -> reprise.peer.v1.CapacityReply
+	10, // 15: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	11, // 16: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	21, // 17: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
+	22, // 18: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
+	1,  // 19: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
+	3,  // 20: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	23, // 21: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	24, // 22: reprise.peer.v1.Status.disk_space:type_name -> reprise.peer.v1.DiskSpace
+	9,  // 23: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	15, // 24: reprise.peer.v1.AttemptCounts.endpoints:type_name -> reprise.peer.v1.AttemptCounts.Endpoint
+	12, // 25: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }

@@ -123,6 +123,18 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xba
 		}
 	}
+	if m.Capacity != nil {
+		size, err := m.Capacity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.CapacityReplies) > 0 {
 		for iNdEx := len(m.CapacityReplies) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.CapacityReplies[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -150,13 +162,6 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
-	}
-	if m.FreeBytes != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.FreeBytes)<<1)^uint64((*m.FreeBytes>>63))))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xd8
 	}
 	if m.QueueDelay != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QueueDelay))
@@ -1805,9 +1810,6 @@ func (m *Frame) SizeVT() (n int) {
 	if m.QueueDelay != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.QueueDelay))
 	}
-	if m.FreeBytes != nil {
-		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.FreeBytes))
-	}
 	if len(m.CapacityQueries) > 0 {
 		for _, e := range m.CapacityQueries {
 			l = e.SizeVT()
@@ -1819,6 +1821,10 @@ func (m *Frame) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Capacity != nil {
+		l = m.Capacity.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.DeadlockQueries) > 0 {
 		for _, e := range m.DeadlockQueries {
@@ -3096,28 +3102,6 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.QueueDelay = &v
-		case 91:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FreeBytes", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			v2 := int64(v)
-			m.FreeBytes = &v2
 		case 92:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CapacityQueries", wireType)
@@ -3183,6 +3167,42 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CapacityReplies = append(m.CapacityReplies, &CapacityReply{})
 			if err := m.CapacityReplies[len(m.CapacityReplies)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 94:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Capacity == nil {
+				m.Capacity = &Capacity{}
+			}
+			if err := m.Capacity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7242,28 +7262,6 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.QueueDelay = &v
-		case 91:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FreeBytes", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			v2 := int64(v)
-			m.FreeBytes = &v2
 		case 92:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CapacityQueries", wireType)
@@ -7329,6 +7327,42 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CapacityReplies = append(m.CapacityReplies, &CapacityReply{})
 			if err := m.CapacityReplies[len(m.CapacityReplies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 94:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Capacity == nil {
+				m.Capacity = &Capacity{}
+			}
+			if err := m.Capacity.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

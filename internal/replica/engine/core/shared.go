@@ -32,6 +32,8 @@ type Shared struct {
 	// WorkLimit is the size of each Budget. Only tests change it.
 	WorkLimit int
 	Budget
+	// groupLimits has the Entry.GroupLimits of the present or the last entry.
+	groupLimits    []GroupLimit
 	Loads          tables.LoadMeter
 	History        blockBuilder
 	Prefetches     memory.PrefetchQueue

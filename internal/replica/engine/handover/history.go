@@ -34,6 +34,9 @@ func getCopyKey(group uint32, shard int) uint64 {
 // requireHistoryCopy returns "" if the target of request has the history of its shards, and otherwise begins the copy.
 func (s *State) requireHistoryCopy(request *enginepb.HandoverMessage) (failure string) {
 	state, target := s.Root.Handover, request.Move.Target
+	if s.GetGroupLimit(int(target)).RefusesShards {
+		return fmt.Sprintf("the disks of group %d are near their reserve", target)
+	}
 	isMissing := func(shard uint32) bool { return !(*keyspace.ShardSet)(state.HistoryCopy.Shards).Contains(int(shard)) }
 	if state.HistoryCopy == nil || state.HistoryCopy.Target != target || slices.ContainsFunc(request.Move.Shards, isMissing) {
 		s.endHistoryCopy()

@@ -99,11 +99,16 @@ func (s *State) takeAnswerBytes(p *Participation, choice *programpb.Choice) bool
 	if q.byHome.HasKey(uint64(p.Home)) {
 		limit /= backlogDivisor
 	}
-	if s.UsedAnswerBytes+size > limit || s.Root.Streams[p.Home].UnacknowledgedBytes >= 2*maxAnswerOutboxBytes {
+	if s.UsedAnswerBytes+size > limit || s.Root.Streams[p.Home].UnacknowledgedBytes >= 2*maxAnswerOutboxBytes || !s.hasRoom(p.Home, s.UsedAnswerBytes) {
 		return false
 	}
 	s.UsedAnswerBytes += size
 	return true
+}
+
+// hasRoom reports whether the disks of home can take another answer, after its outbox and usedBytes.
+func (s *State) hasRoom(home, usedBytes int) bool {
+	return int(s.Root.Streams[home].UnacknowledgedBytes)+usedBytes < s.GetGroupLimit(home).AnswerBytes
 }
 
 // deferAnswer queues an ANSWER.
@@ -115,12 +120,12 @@ func (s *State) deferAnswer(home int, message *exchange.Message) {
 	q.messages.Put(sequence, message.EncodeStored())
 	q.byHome.Insert(deferredAnswer{home: uint64(home), sequence: sequence, valueKey: valueKey})
 	q.byTransaction.Insert(keyedAnswer{key: core.NewReference(home, message.Transaction), sequence: sequence})
-	s.ScheduleAnswers(home)
+	s.scheduleAnswers(home)
 }
 
-// findDeliverableAnswer returns the first item of byHome for a group whose outbox has room.
+// findDeliverableAnswer returns the first item of byHome for a group whose outbox and disks have room.
 func (s *State) findDeliverableAnswer(home int) (item deferredAnswer, exists bool) {
-	if s.answers.byHome.GetCount() == 0 || s.Root.Streams[home].UnacknowledgedBytes >= maxAnswerOutboxBytes {
+	if s.answers.byHome.GetCount() == 0 || s.Root.Streams[home].UnacknowledgedBytes >= maxAnswerOutboxBytes || !s.hasRoom(home, 0) {
 		return item, false
 	}
 	return s.answers.byHome.SeekKey(uint64(home), 0)
@@ -130,19 +135,25 @@ func (s *State) findDeliverableAnswer(home int) (item deferredAnswer, exists boo
 func (s *State) DeliverAnswers(home int) (answerCount int) {
 	for ; answerCount < tasks.Quantum && s.HasWork() && s.UsedAnswerBytes < s.GetAnswerByteLimit(); answerCount++ {
 		item, exists := s.findDeliverableAnswer(home)
-		if !exists {
+		if !exists || !s.hasRoom(home, s.UsedAnswerBytes) {
 			break
 		}
 		s.UsedAnswerBytes += s.deliverAnswer(item)
 		s.UsedWork++
 		s.FinishCommand()
 	}
-	s.ScheduleAnswers(home)
+	s.scheduleAnswers(home)
 	return answerCount
 }
 
-// ScheduleAnswers is called when home gets a deferred answer, and when its outbox shrinks.
-func (s *State) ScheduleAnswers(home int) {
+// ScheduleAllAnswers follows the acknowledgments and the group limits of each entry.
+func (s *State) ScheduleAllAnswers() {
+	for home := 0; s.answers.byHome.GetCount() > 0 && home < len(s.Root.Streams); home++ {
+		s.scheduleAnswers(home)
+	}
+}
+
+func (s *State) scheduleAnswers(home int) {
 	if _, exists := s.findDeliverableAnswer(home); exists {
 		s.tasks.Add(tasks.New(tasks.Answers, uint64(home), 0))
 	}

@@ -11,7 +11,7 @@ import (
 
 // Growth is what a step adds to the groups.
 type Growth struct {
-	// Additions has the home group first, with all bytes of the step, and then each other owner of an effect.
+	// Additions has the home group first, with all bytes of the step, and then each other owner of an operation or an effect.
 	Additions                                             []Addition
 	HasCompletion, HasError, HasContinuation, HasFollowUp bool
 }
@@ -49,6 +49,10 @@ func MeasureGrowth(shardMap *keyspace.ShardMap, home int, encoded []byte) Growth
 			addition.StartCount, addition.StartBytes = addition.StartCount+1, addition.StartBytes+len(e.Encoded)
 		}
 	}
+	step.NamesShard(func(shard int) bool {
+		growth.ensureAddition(shardMap.GetGroup(shard))
+		return false
+	})
 	growth.Additions[0].ByteCount = len(encoded)
 	return growth
 }

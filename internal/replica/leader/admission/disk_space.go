@@ -14,7 +14,7 @@ import (
 const (
 	diskMarginDivisor  = 10
 	maxDiskMarginBytes = 512 << 20
-	// With less above the reserve than these percentages of a margin, a node shortens its log, starts and large messages are
+	// With less above the reserve than these percentages of a margin, a node shortens its log and its group gets no shard, starts and large messages are
 	// refused, and small steps wait.
 	logMarginPercent, startMarginPercent, smallStepMarginPercent = 200, 100, -50
 	// stateReservePercent covers the history of all open transactions, and the compaction that begins once half have ended.

@@ -47,7 +47,9 @@
 //     A transaction that has received a channel's message has 1.5 times the limit, and a share of half the limit.
 //   - Starts wait at 1.5 times the limits of the state, if they add more than the parent's commit frees.
 //   - At the reserve of the disks, a step waits if it has over 1 KiB without an error, a start, a follow-up or a next stage. One
-//     of that size with any of those waits one margin earlier. Any other step that does not end its program waits half a margin later.
+//     of that size with any of those waits one margin earlier. Any other step that names another group at its reserve, or does not end
+//     its program, waits half a margin later. A client's start needs its margin in each group that its first step names.
 //
-// Fetches and the tasks of the backlog slow down as the reserve nears, and wait at it.
+// Fetches, and the answers above 256 bytes that any group has for this one, slow down as the reserve nears, and wait at it. Within two
+// margins of it, no shard moves to the group.
 package admission

@@ -144,9 +144,9 @@ func (m *LoadMeter) HandleTick(now time.Duration) (beginsWindow bool) {
 	return true
 }
 
-// GetSpareDiskBytes returns the space above the reserve. It subtracts what diskSpace may not show yet, and what
+// getSpareDiskBytes returns the space above the reserve. It subtracts what diskSpace may not show yet, and what
 // admitted writes of unloggedBytes will take.
-func (m *LoadMeter) GetSpareDiskBytes(unloggedBytes int) int {
+func (m *LoadMeter) getSpareDiskBytes(unloggedBytes int) int {
 	if m.diskSpace == nil {
 		return math.MaxInt
 	}
@@ -157,12 +157,12 @@ func (m *LoadMeter) GetSpareDiskBytes(unloggedBytes int) int {
 
 // GetMaxReplyCount returns how many replies of the largest size fit above the reserve.
 func (m *LoadMeter) GetMaxReplyCount() int {
-	return max(0, m.GetSpareDiskBytes(0)/(diskBytesPerLogByte*limits.MaxPayloadBytes))
+	return max(0, m.getSpareDiskBytes(0)/(diskBytesPerLogByte*limits.MaxPayloadBytes))
 }
 
 // checkDisk returns an error unless the disks have marginPercent of a margin above their reserve.
 func (m *LoadMeter) checkDisk(marginPercent, unloggedBytes int, scope request.Scope) *request.Error {
-	missingBytes := scaleDiskMargin(m.diskSpace, marginPercent) - m.GetSpareDiskBytes(unloggedBytes)
+	missingBytes := scaleDiskMargin(m.diskSpace, marginPercent) - m.getSpareDiskBytes(unloggedBytes)
 	if missingBytes <= 0 {
 		return nil
 	}

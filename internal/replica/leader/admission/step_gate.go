@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -18,8 +19,6 @@ import (
 )
 
 const (
-	// All groups together add at most 1/unaskedDivisor of a group's free bytes per two windows without asking it.
-	unaskedDivisor = 4
 	// minMeasuredStepBytes is the size below which a step is not decoded while every group has free bytes.
 	minMeasuredStepBytes = 512
 	capacityQueryTimeout = 3 * time.Second
@@ -43,6 +42,7 @@ type StepGate struct {
 	// destinations is indexed by group, and unaskedBytes is keyed by it.
 	destinations []destination
 	unaskedBytes recentAmounts[int]
+	announced    *peerpb.Capacity
 	// isLimited is set if a group had no free bytes at the last tick.
 	isLimited bool
 	// queries holds the callbacks of the unanswered queries by ID. timeouts also has answered ones.
@@ -52,8 +52,7 @@ type StepGate struct {
 }
 
 type destination struct {
-	// freeBytes is the last peerpb.Frame.FreeBytes.
-	freeBytes int
+	capacity
 	// isSilent is set from the timeout of a query until the group's next frame. No step is held in memory meanwhile.
 	isSilent bool
 }
@@ -72,20 +71,40 @@ func NewStepGate(config StepGateConfig) *StepGate {
 
 func (g *StepGate) getDestination(group int) *destination {
 	for len(g.destinations) <= group {
-		g.destinations = append(g.destinations, destination{freeBytes: math.MaxInt})
+		g.destinations = append(g.destinations, destination{capacity: capacity{math.MaxInt, math.MaxInt, unlimitedAnswerBytes, false}})
 	}
 	return &g.destinations[group]
 }
 
-// GetFreeBytes returns peerpb.Frame.FreeBytes as of the last tick.
-func (g *StepGate) GetFreeBytes() int { return g.getDestination(g.Group).freeBytes }
+// GetCapacity returns that of this group at the last tick. The caller must not modify it.
+func (g *StepGate) GetCapacity() *peerpb.Capacity { return g.announced }
+
+// ListGroupLimits returns enginepb.Entry.GroupLimits.
+func (g *StepGate) ListGroupLimits() (limits []*enginepb.GroupLimit) {
+	for group, d := range g.destinations {
+		if d.hasGroupLimit() && !g.State.ShardMap.IsRemoved(group) {
+			limits = append(limits, &enginepb.GroupLimit{Group: uint32(group), AnswerBytes: uint64(d.answerBytes), RefusesShards: d.refusesShards})
+		}
+	}
+	return limits
+}
+
+func (d *destination) hasGroupLimit() bool {
+	return d.answerBytes < unlimitedAnswerBytes || d.refusesShards
+}
 
 // IsLimited reports whether a step without a query would be the exception.
 func (g *StepGate) IsLimited() bool { return g.isLimited }
 
 // HandleTick measures this group, and runs the timeouts. beginsWindow is the result of LoadMeter.HandleTick.
 func (g *StepGate) HandleTick(now time.Duration, beginsWindow bool) {
-	g.getDestination(g.Group).freeBytes = g.Load.GetFreeBytes() / (unaskedDivisor * max(1, g.State.ShareCount))
+	if own := g.Load.measureCapacity(); own != g.getDestination(g.Group).capacity || g.announced == nil {
+		g.destinations[g.Group].capacity = own
+		g.announced = &peerpb.Capacity{
+			FreeBytes: new(int64(own.freeBytes)), FreeDiskBytes: new(int64(own.freeDiskBytes)),
+			AnswerBytes: new(uint64(own.answerBytes)), RefusesShards: new(own.refusesShards),
+		}
+	}
 	if beginsWindow {
 		g.unaskedBytes.beginWindow()
 	}
@@ -97,6 +116,9 @@ func (g *StepGate) HandleTick(now time.Duration, beginsWindow bool) {
 		g.isLimited = g.isLimited || d.freeBytes <= g.unaskedBytes.getAmount(group)
 		if d.isSilent && beginsWindow {
 			g.Peers.ProbeGroup(group)
+		} else if beginsWindow && group != g.Group && (d.answerBytes == 0 || d.refusesShards) {
+			// Nothing else may flow that would tell when the limit ends.
+			g.Peers.SendToScheduler(group, &peerpb.Frame{CapacityQueries: []*peerpb.CapacityQuery{{}}})
 		}
 	}
 	for g.timeouts.Len() > 0 && g.timeouts.Peek().time <= now {
@@ -130,8 +152,12 @@ func (g *StepGate) CheckStep(task *programpb.Task, step []byte, done func(*reque
 	}
 	for i := range growth.Additions {
 		addition := &growth.Additions[i]
-		byteCount := addition.ByteCount + minItemBytes*(len(addition.Messages)+addition.StartCount)
-		if byteCount+g.unaskedBytes.getAmount(addition.Group) <= g.getDestination(addition.Group).freeBytes {
+		itemCount, d := len(addition.Messages)+addition.StartCount, g.getDestination(addition.Group)
+		byteCount, freeBytes := addition.ByteCount+minItemBytes*(1+itemCount), d.freeBytes
+		if itemCount == 0 {
+			freeBytes = d.freeDiskBytes
+		}
+		if byteCount+g.unaskedBytes.getAmount(addition.Group) <= freeBytes {
 			g.unaskedBytes.addAmount(addition.Group, byteCount)
 			continue
 		}
@@ -150,16 +176,17 @@ func (g *StepGate) CheckStep(task *programpb.Task, step []byte, done func(*reque
 }
 
 // getDiskMarginPercent lets a small step use the reserve of the disks unless it causes further work, so that transactions can still
-// end, or reach a wait at which they can be cancelled. A large step that starts or continues counts like a client's start.
-func getDiskMarginPercent(growth *engine.Growth) *int32 {
+// end, or reach a wait at which they can be cancelled. Only their home can afford all of those, since it admits no new ones. A
+// client's start, and a large step that starts or continues, need what a start needs in each group.
+func getDiskMarginPercent(task *programpb.Task, growth *engine.Growth, isHome bool) *int32 {
 	hasSuccessor := growth.HasContinuation || growth.HasFollowUp ||
 		slices.ContainsFunc(growth.Additions, func(a engine.Addition) bool { return a.StartCount > 0 })
 	switch isLarge := growth.Additions[0].ByteCount > maxSmallBytes && !growth.HasError; {
-	case isLarge && hasSuccessor:
+	case isLarge && hasSuccessor, task.IsNewInput && !isHome:
 		return new(int32(startMarginPercent))
 	case isLarge || hasSuccessor:
 		return new(int32(0))
-	case !growth.HasCompletion:
+	case !growth.HasCompletion || !isHome:
 		return new(int32(smallStepMarginPercent))
 	}
 	return nil
@@ -171,7 +198,7 @@ func newCapacityQuery(task *programpb.Task, growth *engine.Growth, addition *eng
 		freedCount, freedBytes = 1, freedBytes+len(task.Input)
 	}
 	return &peerpb.CapacityQuery{
-		DiskMarginPercent: getDiskMarginPercent(growth),
+		DiskMarginPercent: getDiskMarginPercent(task, growth, addition == &growth.Additions[0]),
 		Messages:          addition.Messages, MessageSizes: addition.MessageSizes,
 		IsReceiver: len(addition.Messages) > 0 && engine.HasChannelMessage(task.Record),
 		StartCount: uint32(max(0, addition.StartCount-freedCount)), StartBytes: uint32(max(0, addition.StartBytes-freedBytes)),
@@ -210,8 +237,10 @@ func (g *StepGate) answerQuery(query *peerpb.CapacityQuery, done func(*request.E
 
 // ReceiveFrame handles a frame of another group.
 func (g *StepGate) ReceiveFrame(group int, frame *peerpb.Frame) {
-	if frame.FreeBytes != nil {
-		*g.getDestination(group) = destination{freeBytes: int(*frame.FreeBytes)}
+	if c := frame.Capacity; c != nil {
+		*g.getDestination(group) = destination{
+			capacity: capacity{int(c.GetFreeBytes()), int(c.GetFreeDiskBytes()), int(c.GetAnswerBytes()), c.GetRefusesShards()},
+		}
 	}
 	for _, reply := range frame.CapacityReplies {
 		var refusal *request.Error
@@ -226,7 +255,7 @@ func (g *StepGate) ReceiveFrame(group int, frame *peerpb.Frame) {
 			if refusal != nil {
 				reply.Refusal = refusal.Message
 			}
-			g.Peers.SendToScheduler(group, &peerpb.Frame{CapacityReplies: []*peerpb.CapacityReply{reply}, FreeBytes: new(int64(g.GetFreeBytes()))})
+			g.Peers.SendToScheduler(group, &peerpb.Frame{CapacityReplies: []*peerpb.CapacityReply{reply}, Capacity: g.GetCapacity()})
 		})
 	}
 }

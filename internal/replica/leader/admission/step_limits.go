@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
 )
 
 // This file applies the limits of a group to the steps of programs, whose home may be any group. A client that is refused
@@ -26,8 +27,12 @@ const (
 	receiverSenderDivisor = 2
 	// maxAwaitedBytes is how much one key gets per window for having a waiter, since concurrent steps all find the same one.
 	maxAwaitedBytes = 256 << 10
-	// minItemBytes is the least that a message or a start counts against GetFreeBytes.
+	// minItemBytes is the least that a step, a message or a start counts against the free bytes.
 	minItemBytes = 64
+	// All groups together add at most 1/unaskedDivisor of a group's free bytes per two windows without asking it.
+	unaskedDivisor = 4
+	// Apply never has more than unlimitedAnswerBytes of answers in flight to one group.
+	unlimitedAnswerBytes = 16 << 20
 )
 
 // grantKey names a quantity that admitted steps will raise once they commit.
@@ -47,11 +52,28 @@ const (
 	grantedOutboxBytes  // By subscribed group.
 )
 
-// GetFreeBytes returns how much steps can add before any limit of checkCapacity may apply.
-func (m *LoadMeter) GetFreeBytes() int {
+// capacity has the fields of peerpb.Capacity.
+type capacity struct {
+	freeBytes, freeDiskBytes, answerBytes int
+	refusesShards                         bool
+}
+
+// measureCapacity returns the share of each group.
+func (m *LoadMeter) measureCapacity() capacity {
+	spareBytes, groupCount := m.getSpareDiskBytes(0), max(1, m.State.ShareCount)
+	freeDiskBytes := (spareBytes - scaleDiskMargin(m.diskSpace, startMarginPercent)) / diskBytesPerLogByte
+	return capacity{
+		freeBytes: min(m.getFreeBytes(), freeDiskBytes) / (unaskedDivisor * groupCount), freeDiskBytes: freeDiskBytes / (unaskedDivisor * groupCount),
+		// Each group can have that much in its outbox, and this one in each unapplied entry.
+		answerBytes:   min(max(0, spareBytes)/diskBytesPerLogByte/(groupCount+proposals.MaxUnappliedEntries), unlimitedAnswerBytes),
+		refusesShards: spareBytes < scaleDiskMargin(m.diskSpace, logMarginPercent),
+	}
+}
+
+// getFreeBytes returns how much steps can add before a limit of checkCapacity other than that of the disks may apply.
+func (m *LoadMeter) getFreeBytes() int {
 	usage := m.State.Usage
-	freeBytes := min(m.Memory.getMessageLimit(usage)-usage.MessageBytes, m.Congestion.GetFreeOutboxBytes(outboxFactor),
-		(m.GetSpareDiskBytes(0)-scaleDiskMargin(m.diskSpace, startMarginPercent))/diskBytesPerLogByte)
+	freeBytes := min(m.Memory.getMessageLimit(usage)-usage.MessageBytes, m.Congestion.GetFreeOutboxBytes(outboxFactor))
 	gauges := m.listProgramStartGauges(usage)
 	for i, scale := range [len(gauges)]int{minItemBytes, 1, 1} {
 		freeBytes = min(freeBytes, min(gauges[i].limit-gauges[i].value, math.MaxInt32)*scale)

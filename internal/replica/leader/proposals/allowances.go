@@ -1,7 +1,6 @@
 package proposals
 
 import (
-	"math"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -21,15 +20,10 @@ const (
 	minBacklogTimerCount = 4
 )
 
-// maxBacklogEntryDiskBytes covers the 4 MiB of answers of one entry: in the holds, in the records, and in the reserve for both.
-const maxBacklogEntryDiskBytes = 16 << 20
-
 // Allowances passes the scheduler's grants to Apply, for the work that waits in the replicated state.
 type Allowances struct {
 	timers, wakeUps *scheduler.Allowance
 	hasTimerBacklog bool
-	// spareDiskBytes is the argument of SetSpareDiskBytes. backlogEntryCount counts the elements of unapplied with wake-ups.
-	spareDiskBytes, backlogEntryCount int
 	// unapplied has one element for each unapplied entry.
 	unapplied fifo.Queue[takenSlots]
 }
@@ -40,7 +34,6 @@ type takenSlots struct{ timerCount, wakeUpCount int }
 func NewAllowances(s *scheduler.Scheduler) *Allowances {
 	return &Allowances{
 		timers: s.NewAllowance(scheduler.ClassControl, 1), wakeUps: s.NewAllowance(scheduler.ClassBacklog, engine.BacklogTurnAllowance),
-		spareDiskBytes: math.MaxInt,
 	}
 }
 
@@ -48,12 +41,8 @@ func NewAllowances(s *scheduler.Scheduler) *Allowances {
 func (a *Allowances) UpdateDemand(state *stateview.Summary) {
 	a.timers.SetDemand(state.HasDueTimer(state.Time, 0))
 	a.hasTimerBacklog = state.HasDueTimer(state.Time-timerBacklogAge.Microseconds(), -timerBacklogAge.Microseconds())
-	a.wakeUps.SetDemand(state.HasBacklog && a.spareDiskBytes >= a.backlogEntryCount*maxBacklogEntryDiskBytes)
+	a.wakeUps.SetDemand(state.HasBacklog)
 }
-
-// SetSpareDiskBytes takes the space above the reserve of the disks. It limits the allowance of the backlog, whose wake-ups copy a
-// message into every record.
-func (a *Allowances) SetSpareDiskBytes(byteCount int) { a.spareDiskBytes = byteCount }
 
 // GetActiveCount returns the number of granted slots that are not yet applied.
 func (a *Allowances) GetActiveCount() int {
@@ -75,14 +64,11 @@ func (a *Allowances) fillEntry(entry *enginepb.Entry, commandCount int) {
 }
 
 func (a *Allowances) handleProposed() {
-	taken := takenSlots{a.timers.TakeSlots(), a.wakeUps.TakeSlots()}
-	a.unapplied.Push(taken)
-	a.backlogEntryCount += min(1, taken.wakeUpCount)
+	a.unapplied.Push(takenSlots{a.timers.TakeSlots(), a.wakeUps.TakeSlots()})
 }
 
 func (a *Allowances) handleApplied() {
 	taken := a.unapplied.Pop()
 	a.timers.ReleaseSlots(taken.timerCount)
 	a.wakeUps.ReleaseSlots(taken.wakeUpCount)
-	a.backlogEntryCount -= min(1, taken.wakeUpCount)
 }

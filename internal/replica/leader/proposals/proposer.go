@@ -35,6 +35,7 @@ type ProposerConfig struct {
 
 	SelectFetchAttester   func() uint32
 	ListDeferredDeadlines func() []uint64
+	ListGroupLimits       func() []*enginepb.GroupLimit
 	AppendAcknowledgments func([]*enginepb.Acknowledgment) []*enginepb.Acknowledgment
 }
 
@@ -137,7 +138,7 @@ func (p *Proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	p.ArchiveEpochs.fillEntry(entry, commandCount)
 	entry.FetchAttesters = p.SelectFetchAttester()
 	p.Configuration.fillEntry(entry)
-	entry.DeferredDeadlines = p.ListDeferredDeadlines()
+	entry.DeferredDeadlines, entry.GroupLimits = p.ListDeferredDeadlines(), p.ListGroupLimits()
 	entry.Acknowledgments = p.AppendAcknowledgments(entry.Acknowledgments)
 	entry.RandomSeed = entry.RandomSeed[:0]
 	for len(entry.RandomSeed) < 32 {

@@ -1,6 +1,7 @@
 package streams
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -28,8 +29,8 @@ type Config struct {
 	Peers   *peers.Directory
 	Outputs *attestation.OutputGate
 	Chunks  *Inbox
-	// GetFreeBytes returns peerpb.Frame.FreeBytes.
-	GetFreeBytes func() int
+	// GetCapacity returns peerpb.Frame.Capacity.
+	GetCapacity func() *peerpb.Capacity
 }
 
 // Manager holds the streams to and from all other groups.
@@ -182,7 +183,7 @@ func (m *Manager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	s.lastReported, s.reportTime = lastHandled, m.Loop.Now()
 	frame := &peerpb.Frame{
 		Chunks: chunks, AcknowledgedSequence: lastHandled,
-		BackupEpoch: m.State.BackupEpoch, Transmission: s.transmission, FreeBytes: new(int64(m.GetFreeBytes())),
+		BackupEpoch: m.State.BackupEpoch, Transmission: s.transmission, Capacity: m.GetCapacity(),
 		QueueDelay: new(uint64(m.Chunks.getQueueDelay(group, s.reportTime).Microseconds())),
 	}
 	return m.Peers.SendToScheduler(group, frame)
@@ -272,4 +273,9 @@ func (m *Manager) AppendAcknowledgments(acknowledgments []*enginepb.Acknowledgme
 		}
 	}
 	return acknowledgments
+}
+
+// HasNewAcknowledgment reports whether AppendAcknowledgments would append one.
+func (m *Manager) HasNewAcknowledgment() bool {
+	return slices.ContainsFunc(m.streams, func(s *stream) bool { return s.lastTrimmed < s.lastAcknowledged })
 }
