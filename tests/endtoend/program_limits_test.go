@@ -109,3 +109,21 @@ func TestParentWaitsAtTheLimitOfOpenTransactions(t *testing.T) {
 	h.requireNoError(err)
 	h.requireOutcome(parent.ID, "")
 }
+
+func TestHeldDocumentsDoNotCountAsBuffered(t *testing.T) {
+	t.Parallel()
+	// The buffer's limit is 8 MiB, and the documents have over three times that.
+	h := startGrowthCluster(t, localcluster.Config{Environment: []string{"GOMEMLIMIT=128MiB"}, NodeArguments: []string{fmt.Sprint("--inject-disk-bytes=", 256<<20)}})
+	contracts := h.startContracts(440, growthJob{Report: "receipts"})
+	var documents, proofs []client.Message
+	for _, contract := range contracts {
+		documents = append(documents, newDocument("document", "documents", contract.ID, largeDocumentBytes))
+		proofs = append(proofs, newDocument("proof", "documents", contract.ID, 1))
+	}
+	h.programs.sendAll(documents...)
+	h.programs.sendAll(newDocument("early", "documents", "unknown", 1))
+	h.programs.sendAll(proofs...)
+	for _, contract := range contracts {
+		h.requireOutcome(contract.ID, "")
+	}
+}

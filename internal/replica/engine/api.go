@@ -98,8 +98,8 @@ func MeasureGrowth(shardMap *keyspace.ShardMap, home int, encoded []byte) Growth
 	return progress.MeasureGrowth(shardMap, home, encoded)
 }
 
-// HasChannelMessage is [progress.HasChannelMessage].
-func HasChannelMessage(record []byte) bool { return progress.HasChannelMessage(record) }
+// MeasureReceivedBytes is [progress.MeasureReceivedBytes].
+func MeasureReceivedBytes(record []byte) int { return progress.MeasureReceivedBytes(record) }
 
 // AppendChoice is [progress.AppendChoice].
 func AppendChoice(record []byte, choice *programpb.Choice) []byte {

@@ -104,8 +104,8 @@ type CapacityQuery struct {
 	// These have only an address, a sender and attributes. message_sizes has the size of each.
 	Messages     []*enginepb.MessageContent `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
 	MessageSizes []uint32                   `protobuf:"varint,4,rep,packed,name=message_sizes,json=messageSizes,proto3" json:"message_sizes,omitempty"`
-	// The transaction has received a channel's message in its present stage.
-	IsReceiver bool `protobuf:"varint,5,opt,name=is_receiver,json=isReceiver,proto3" json:"is_receiver,omitempty"`
+	// The size of the channels' messages that the transaction has received in its present stage.
+	ReceivedBytes uint32 `protobuf:"varint,5,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// The number and the size of the starts, less what the commit of their parent frees.
 	StartCount    uint32 `protobuf:"varint,6,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	StartBytes    uint32 `protobuf:"varint,7,opt,name=start_bytes,json=startBytes,proto3" json:"start_bytes,omitempty"`
@@ -171,11 +171,11 @@ func (x *CapacityQuery) GetMessageSizes() []uint32 {
 	return nil
 }
 
-func (x *CapacityQuery) GetIsReceiver() bool {
+func (x *CapacityQuery) GetReceivedBytes() uint32 {
 	if x != nil {
-		return x.IsReceiver
+		return x.ReceivedBytes
 	}
-	return false
+	return 0
 }
 
 func (x *CapacityQuery) GetStartCount() uint32 {
@@ -321,14 +321,13 @@ const file_reprise_peer_v1_capacity_proto_rawDesc = "" +
 	"\v_free_bytesB\x12\n" +
 	"\x10_free_disk_bytesB\x0f\n" +
 	"\r_answer_bytesB\x11\n" +
-	"\x0f_refuses_shards\"\xb3\x02\n" +
+	"\x0f_refuses_shards\"\xb9\x02\n" +
 	"\rCapacityQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x13disk_margin_percent\x18\x02 \x01(\x11H\x00R\x11diskMarginPercent\x88\x01\x01\x12=\n" +
 	"\bmessages\x18\x03 \x03(\v2!.reprise.engine.v1.MessageContentR\bmessages\x12#\n" +
-	"\rmessage_sizes\x18\x04 \x03(\rR\fmessageSizes\x12\x1f\n" +
-	"\vis_receiver\x18\x05 \x01(\bR\n" +
-	"isReceiver\x12\x1f\n" +
+	"\rmessage_sizes\x18\x04 \x03(\rR\fmessageSizes\x12%\n" +
+	"\x0ereceived_bytes\x18\x05 \x01(\rR\rreceivedBytes\x12\x1f\n" +
 	"\vstart_count\x18\x06 \x01(\rR\n" +
 	"startCount\x12\x1f\n" +
 	"\vstart_bytes\x18\a \x01(\rR\n" +

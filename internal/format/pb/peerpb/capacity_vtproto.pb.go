@@ -120,13 +120,8 @@ func (m *CapacityQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.IsReceiver {
-		i--
-		if m.IsReceiver {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.ReceivedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedBytes))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -335,8 +330,8 @@ func (m *CapacityQuery) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.IsReceiver {
-		n += 2
+	if m.ReceivedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedBytes))
 	}
 	if m.StartCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartCount))
@@ -700,9 +695,9 @@ func (m *CapacityQuery) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsReceiver", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedBytes", wireType)
 			}
-			var v int
+			m.ReceivedBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -712,12 +707,11 @@ func (m *CapacityQuery) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ReceivedBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsReceiver = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartCount", wireType)
@@ -1295,9 +1289,9 @@ func (m *CapacityQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsReceiver", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedBytes", wireType)
 			}
-			var v int
+			m.ReceivedBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1307,12 +1301,11 @@ func (m *CapacityQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ReceivedBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsReceiver = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartCount", wireType)

@@ -67,14 +67,14 @@ func (g *Growth) ensureAddition(group int) *Addition {
 	return &g.Additions[len(g.Additions)-1]
 }
 
-// HasChannelMessage reports whether an encoded programpb.Record has received a message on a channel.
-func HasChannelMessage(record []byte) bool {
+// MeasureReceivedBytes returns the size of the choices of an encoded programpb.Record that have a channel's message.
+func MeasureReceivedBytes(record []byte) (byteCount int) {
 	for reader := wire.NewReader(record); reader.Next(); {
 		// Only a publication has a number.
 		choice := DecodeChoice(&reader)
 		if choice.Kind == OperationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && choice.Number == 0 {
-			return true
+			byteCount += len(reader.Bytes)
 		}
 	}
-	return false
+	return byteCount
 }

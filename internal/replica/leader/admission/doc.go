@@ -44,7 +44,8 @@
 // refused for its first step, and any other step waits:
 //
 //   - Messages and publications wait where a client's would be refused, with a share for each sender on each channel or topic.
-//     A transaction that has received a channel's message has 1.5 times the limit, and a share of half the limit.
+//     A transaction that has received a channel's message has 1.5 times the limit, and a share of half the limit. Only that
+//     share stops one that sends less than it has received.
 //   - Starts wait at 1.5 times the limits of the state, if they add more than the parent's commit frees.
 //   - At the reserve of the disks, a step waits if it has over 1 KiB without an error, a start, a follow-up or a next stage. One
 //     of that size with any of those waits one margin earlier. Any other step that names another group at its reserve, or does not end

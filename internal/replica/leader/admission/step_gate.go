@@ -197,11 +197,15 @@ func newCapacityQuery(task *programpb.Task, growth *engine.Growth, addition *eng
 	if !growth.HasContinuation {
 		freedCount, freedBytes = 1, freedBytes+len(task.Input)
 	}
+	receivedBytes := 0
+	if len(addition.Messages) > 0 {
+		receivedBytes = engine.MeasureReceivedBytes(task.Record)
+	}
 	return &peerpb.CapacityQuery{
 		DiskMarginPercent: getDiskMarginPercent(task, growth, addition == &growth.Additions[0]),
 		Messages:          addition.Messages, MessageSizes: addition.MessageSizes,
-		IsReceiver: len(addition.Messages) > 0 && engine.HasChannelMessage(task.Record),
-		StartCount: uint32(max(0, addition.StartCount-freedCount)), StartBytes: uint32(max(0, addition.StartBytes-freedBytes)),
+		ReceivedBytes: uint32(receivedBytes),
+		StartCount:    uint32(max(0, addition.StartCount-freedCount)), StartBytes: uint32(max(0, addition.StartBytes-freedBytes)),
 	}
 }
 

@@ -149,9 +149,16 @@ func (m *LoadMeter) checkProgramMessages(query *peerpb.CapacityQuery, usages []m
 	limit := m.Memory.getMessageLimit(m.State.Usage)
 	bufferedBytes := max(m.State.Usage.MessageBytes, m.samples[0].usage.MessageBytes+m.grants.getAmount(grantKey{kind: grantedMessageBytes}))
 	status := m.checkMessageBuffer(bufferedBytes, limit)
-	if query.IsReceiver {
+	if query.ReceivedBytes > 0 {
 		status = m.checkMessageBuffer(bufferedBytes, limit*programLimitPercent/100)
 		status.subscribedPublication, status.maxSenderBytes = status.messageWithoutWaiter, limit/receiverSenderDivisor
+		var sentBytes uint32
+		for _, size := range query.MessageSizes {
+			sentBytes += size
+		}
+		if sentBytes <= query.ReceivedBytes {
+			status.message = nil // Only its own share stops a step that frees more than it adds.
+		}
 	}
 	status.publications = m.checkSubscribers(func(group int) int { return m.grants.getAmount(grantKey{grantedOutboxBytes, uint64(group)}) })
 	for i := range usages {

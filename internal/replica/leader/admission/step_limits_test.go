@@ -9,9 +9,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
-func newMessageQuery(byteCount int, isReceiver bool) *peerpb.CapacityQuery {
+func newMessageQuery(byteCount int, receivedBytes uint32) *peerpb.CapacityQuery {
 	return &peerpb.CapacityQuery{
-		Messages: []*enginepb.MessageContent{{Address: []byte("key")}}, MessageSizes: []uint32{uint32(byteCount)}, IsReceiver: isReceiver,
+		Messages: []*enginepb.MessageContent{{Address: []byte("key")}}, MessageSizes: []uint32{uint32(byteCount)}, ReceivedBytes: receivedBytes,
 	}
 }
 
@@ -20,25 +20,28 @@ func TestProgramMessagesWaitByTheirShareOfTheBuffer(t *testing.T) {
 	limit := limits.messageBytes
 	heavy := messageUsage{senderBytes: limit, sourceBytes: limit}
 	for name, test := range map[string]struct {
-		bufferedBytes         int
-		usage                 messageUsage
-		isReceiver, isRefused bool
+		bufferedBytes int
+		usage         messageUsage
+		receivedBytes uint32
+		isRefused     bool
 	}{
-		"below the limit":            {limit - 1, heavy, false, false},
-		"heavy":                      {limit, heavy, false, true},
-		"another channel":            {limit, messageUsage{senderBytes: limit}, false, false},
-		"another sender":             {limit, messageUsage{sourceBytes: limit}, false, false},
-		"twice the limit":            {2 * limit, messageUsage{}, false, true},
-		"waiter":                     {4 * limit, messageUsage{hasMatchingWaiter: true, senderBytes: limit, sourceBytes: limit}, false, false},
-		"waiter of a heavy topic":    {limit * 3 / 2, messageUsage{true, []int{0}, limit, limit}, false, true},
-		"waiter of a light topic":    {2 * limit, messageUsage{true, []int{0}, limit, 0}, false, false},
-		"receiver":                   {limit, heavy, true, false},
-		"receiver, twice the limit":  {2 * limit, messageUsage{senderBytes: limit / 4, sourceBytes: limit / 4}, true, false},
-		"receiver that fills it":     {limit * 3 / 2, heavy, true, true},
-		"receiver, thrice the limit": {3 * limit, messageUsage{}, true, true},
+		"below the limit":            {limit - 1, heavy, 0, false},
+		"heavy":                      {limit, heavy, 0, true},
+		"another channel":            {limit, messageUsage{senderBytes: limit}, 0, false},
+		"another sender":             {limit, messageUsage{sourceBytes: limit}, 0, false},
+		"twice the limit":            {2 * limit, messageUsage{}, 0, true},
+		"waiter":                     {4 * limit, messageUsage{hasMatchingWaiter: true, senderBytes: limit, sourceBytes: limit}, 0, false},
+		"waiter of a heavy topic":    {limit * 3 / 2, messageUsage{true, []int{0}, limit, limit}, 0, true},
+		"waiter of a light topic":    {2 * limit, messageUsage{true, []int{0}, limit, 0}, 0, false},
+		"receiver":                   {limit, heavy, 1, false},
+		"receiver, twice the limit":  {2 * limit, messageUsage{senderBytes: limit / 4, sourceBytes: limit / 4}, 1, false},
+		"receiver that frees more":   {9 * limit, messageUsage{}, 100, false},
+		"forwarder that fills it":    {limit * 3 / 2, heavy, 100, true},
+		"receiver that fills it":     {limit * 3 / 2, heavy, 1, true},
+		"receiver, thrice the limit": {3 * limit, messageUsage{}, 1, true},
 	} {
 		meter := newIdleMeter(limits, engine.Usage{MessageBytes: test.bufferedBytes}, 0)
-		if err := meter.checkCapacity(newMessageQuery(100, test.isReceiver), []messageUsage{test.usage}); (err != nil) != test.isRefused {
+		if err := meter.checkCapacity(newMessageQuery(100, test.receivedBytes), []messageUsage{test.usage}); (err != nil) != test.isRefused {
 			t.Errorf("%s: the result is %v, expected isRefused=%t", name, err, test.isRefused)
 		}
 	}
@@ -53,8 +56,8 @@ func TestConcurrentStepsCountAgainstTheLimits(t *testing.T) {
 		usages        []messageUsage
 		expectedCount int
 	}{
-		"messages":   {0, newMessageQuery(1<<20, false), []messageUsage{{}}, 16},
-		"one waiter": {2 * limits.messageBytes, newMessageQuery(64<<10, false), []messageUsage{{hasMatchingWaiter: true}}, 4},
+		"messages":   {0, newMessageQuery(1<<20, 0), []messageUsage{{}}, 16},
+		"one waiter": {2 * limits.messageBytes, newMessageQuery(64<<10, 0), []messageUsage{{hasMatchingWaiter: true}}, 4},
 		"starts":     {0, &peerpb.CapacityQuery{StartCount: 10}, nil, 15},
 	} {
 		meter, count := newIdleMeter(limits, engine.Usage{MessageBytes: test.bufferedBytes}, 0), 0
