@@ -637,3 +637,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A returning group's backlog filled the window once](backlog-recognized-late.md)
 - [A leader whose disk stalled again and again kept leading](stalling-leader-disk.md)
 - [One failed group stopped every writer of an `UnlockedMap` key](failed-group-stops-unlocked-writes.md)
+- [A replaced move reported success](replaced-move-reported-success.md)

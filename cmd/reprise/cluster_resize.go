@@ -47,6 +47,9 @@ func (f *placementFlags) changePlacement(ctx context.Context, command *cobra.Com
 	progress, err := resize.GetProgress(ctx, cluster)
 	if request != nil && !request.IsPaused && !f.skipsWait {
 		progress, err = resize.WaitUntilFinished(ctx, cluster, command.ErrOrStderr())
+		if err == nil && request.Target != nil {
+			err = progress.CheckTargetIsReached(request.Target)
+		}
 	}
 	if err != nil {
 		return err

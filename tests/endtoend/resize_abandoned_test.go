@@ -1,11 +1,14 @@
 package endtoend
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -82,4 +85,34 @@ func TestClusterGrowsAfterAnAbandonedGrowth(t *testing.T) {
 	d.payJob("second")
 	d.waitForArchive()
 	d.planRestore("The restore is exact")
+}
+
+func TestMoveFailsIfAnotherCommandReplacesItsTarget(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{GroupCount: 2})
+	progress, err := resize.GetProgress(h.ctx, h.client)
+	h.requireNoError(err)
+	shards := []int{0, 1}
+	getOtherGroup := func(shard int) int { return 1 - progress.Present.GetGroup(shard) }
+	laterTarget, err := resize.NewMoveTarget(progress.Present, shards[1], getOtherGroup(shards[1]))
+	h.requireNoError(err)
+
+	// No move finishes while group 1 has no majority.
+	for slot := range platform.Majority {
+		h.requireNoError(h.cluster.Kill(platform.NodeID{Group: 1, Slot: slot}))
+	}
+	var output bytes.Buffer
+	move := exec.CommandContext(h.ctx, getNodeExecutable(), "cluster", "move", fmt.Sprint(shards[0]), fmt.Sprint(getOtherGroup(shards[0])),
+		"--address", h.cluster.GetClientAddresses()[0])
+	move.Stderr = &output
+	h.requireNoError(move.Start())
+	h.waitUntil("the move has begun", func() bool {
+		begun, err := resize.GetProgress(h.ctx, h.client)
+		return err == nil && begun.Target != nil
+	})
+	_, err = h.client.ChangePlacement(h.ctx, &reprisev1.ChangePlacementRequest{Target: laterTarget})
+	h.requireNoError(errors.Join(err, h.cluster.Recover()))
+	if err := move.Wait(); err == nil || !strings.Contains(output.String(), "another command has replaced the target") {
+		t.Errorf("the move has the error %v and the output %q, expected a replaced target", err, &output)
+	}
 }

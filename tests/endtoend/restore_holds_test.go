@@ -23,7 +23,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// startRefundDrill deploys testdata/refunds. One bank serves both of its endpoints, and throttles the job "throttled".
+// startRefundDrill deploys testdata/refunds. One bank serves both of its endpoints, throttles the job "throttled", and fails for "failing".
 func startRefundDrill(t *testing.T, declaration topology.Archive) *archiveDrill {
 	d := &archiveDrill{}
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
@@ -31,6 +31,10 @@ func startRefundDrill(t *testing.T, declaration topology.Archive) *archiveDrill 
 		if err != nil || string(body) == formatPayout("throttled") {
 			response.Header().Set("Retry-After", "60") // No attempt is then in flight at the timeout.
 			response.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		if string(body) == formatPayout("failing") {
+			response.WriteHeader(http.StatusInternalServerError)
 			return
 		}
 		request.Body = io.NopCloser(bytes.NewReader(body))
@@ -132,6 +136,23 @@ func TestRestoreHoldsByTheDeadlineThatTheSourceHasHad(t *testing.T) {
 	d.requireCommand(true, "sent 1 requests", "restore", "release", "bank", "--alone", "--processed", os.DevNull)
 	d.requireOutcome("extended", "")
 	d.requirePaidJobs("extended")
+}
+
+func TestRestoreHoldsAnOverdueTransactionAfterAnExtension(t *testing.T) {
+	t.Parallel()
+	d, backupDirectory := startRefundDrill(t, topology.Archive{}), t.TempDir()
+	d.selectMethod("failing", "bank")
+	d.startSettlement("failing", 8*time.Second)
+	d.waitUntil("the transaction is overdue", func() bool {
+		transactions, err := d.client.Lookup(d.ctx, "failing")
+		return err == nil && transactions[0].Overdue
+	})
+	d.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
+	d.restoreBackup(backupDirectory)
+	d.requireCommand(true, "", "tx", "extend", "--all", "--by", "30d")
+	d.waitForHeldRequests(1)
+	d.requireCommand(true, "sent 0 requests", "restore", "release", "bank", "--alone", "--processed", os.DevNull)
+	d.waitForHeldRequests(1)
 }
 
 func TestExactRestoreCommitsNothingThatTheSourceHasAborted(t *testing.T) {

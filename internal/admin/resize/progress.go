@@ -2,6 +2,7 @@ package resize
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -64,6 +65,15 @@ func (p Progress) String() string {
 		text += " (the last: " + p.LastFailure + ")"
 	}
 	return text + "."
+}
+
+// CheckTargetIsReached returns an error if the finished moves have had another target.
+func (p Progress) CheckTargetIsReached(encoded *reprisev1.ShardMap) error {
+	target, err := keyspace.DecodeShardMap(encoded)
+	if err == nil && len(ListTransfers(p.Present, target)) > 0 {
+		return errors.New("another command has replaced the target of this one; see 'reprise cluster resize', and repeat this command")
+	}
+	return err
 }
 
 // WaitUntilFinished prints the progress until the shard map has reached its target. It fails if the moves are paused.

@@ -66,6 +66,12 @@ func (s *State) ApplyDeadlineChange(change *enginepb.DeadlineChange) {
 	s.recordIntervention(t, annotations.ActionExtend, change.Subject, "")
 	isWithinMargin := t.MissedDeadline == 0 && deadline != 0 && deadline <= t.GetDeadline()
 	if t.MissedDeadline != 0 {
+		// The source of a restore has missed that deadline too, and this change is unknown to it.
+		for _, extension := range t.DeadlineExtensions {
+			if extension.PreviousDeadline == t.MissedDeadline && s.Root.Restoration != nil {
+				extension.WasOverdueAfterRestore = true
+			}
+		}
 		t.MissedDeadline = 0
 		s.Root.OverdueTransactionCount--
 	}

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -34,7 +35,7 @@ func (t *Transaction) findRestoreHold() *enginepb.RequestHold {
 // getSourceExpiryTime returns the deadline that a source may have reached, whatever holds and operators have made of it since, or
 // zero. A stopped timer clock can put a deadline before the start, but a source that had stopped by then has not run this transaction.
 func (t *Transaction) getSourceExpiryTime() int64 {
-	deadline := t.getEarliestDeadline()
+	deadline := min(t.getEarliestDeadline(), cmp.Or(t.MissedDeadline, math.MaxInt64))
 	if !t.HasDeadline() && deadline == t.GetDeadline() {
 		return 0
 	}
