@@ -24,6 +24,9 @@ and served nothing for minutes: the state stage had an unbounded queue of abando
 **The same kind.** No pool counted the pages of lists, of which 32 had taken 630 MiB in that test. A node now builds six full pages at a time (`TestConcurrentLargePagesAreBounded`).
 It also runs only 16 searches for unknown names, each of which visits every shard; that has no test of its own.
 
+Another independent test, by a model, found that one outcome which may be expired made a look-up load all its audits, and fail for their size. It now reads only the audits of such outcomes,
+eight at a time, and keeps none (`TestLookupWithoutAuditsIsNotChargedForThem`).
+
 **Cost.** A group that does nothing but large reads serves fewer of them. A node begins at most 20,000 keys of large reads per round trip to the leaders.
 
 **Tests.** `TestLookupOfAStagedTransactionStaysWithinItsLimit` and `TestFloodOfReadsLetsTransactionsCommit` (12 large reads during ten commits; before, 480).

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -52,7 +53,7 @@ type TransactionStatus struct {
 	// CommittedStageCount and StageResult, that of the last such stage, are set for an open transaction.
 	CommittedStageCount uint32
 	StageResult         []byte
-	// Finished has an outcome if the transaction has finished. It can have an audit without includeAudit; see
+	// Finished has an outcome if the transaction has finished. It can have an empty audit without includeAudit; see
 	// MayBeExpired.
 	Finished history.Entry
 }
@@ -115,7 +116,7 @@ func (l *lookup) readSlice() {
 		return
 	}
 	closedIndexes := l.readState(ids)
-	l.findOutcomes(l.listIDs(closedIndexes), l.query.IncludeAudit, func(entries []history.Entry, err error) {
+	l.findOutcomes(l.listIDs(closedIndexes), func(entries []history.Entry, err error) {
 		for i, entry := range entries {
 			l.statuses[closedIndexes[i]].Finished = entry
 			l.remainingBytes -= entry.Outcome.SizeVT() + entry.Audit.SizeVT()
@@ -202,15 +203,43 @@ func describeOpenTransaction(state *engine.State, number uint64, includeDeployme
 	return status, t.GetByteCount()
 }
 
-// findOutcomes also returns the audits if an outcome may be expired.
-func (l *lookup) findOutcomes(ids []string, includeAudit bool, done func([]history.Entry, error)) {
-	l.history.FindOutcomesUpTo(ids, includeAudit, l.remainingBytes, l.query.IsAbandoned, func(entries []history.Entry, err error) {
-		needsAudit := func(entry history.Entry) bool { return MayBeExpired(entry.Outcome) }
-		if !includeAudit && slices.ContainsFunc(entries, needsAudit) {
-			l.findOutcomes(ids, true, done)
-		} else {
+func (l *lookup) findOutcomes(ids []string, done func([]history.Entry, error)) {
+	l.history.FindOutcomesUpTo(ids, l.query.IncludeAudit, l.remainingBytes, l.query.IsAbandoned, func(entries []history.Entry, err error) {
+		if err != nil || l.query.IncludeAudit {
 			done(entries, err)
+		} else {
+			l.checkExpiry(ids, entries, func(err error) { done(entries, err) })
 		}
+	})
+}
+
+// expiryCheckIDCount keeps the largest audits of one query within limits.MaxLookupBytes.
+const expiryCheckIDCount = 8
+
+// checkExpiry gives an empty audit to each of entries that MayBeExpired and still has one. It does not count towards the limit.
+func (l *lookup) checkExpiry(ids []string, entries []history.Entry, done func(error)) {
+	var checkedIDs []string
+	var checked []*history.Entry
+	for ; len(entries) > 0 && len(checked) < expiryCheckIDCount; ids, entries = ids[1:], entries[1:] {
+		if MayBeExpired(entries[0].Outcome) {
+			checkedIDs, checked = append(checkedIDs, ids[0]), append(checked, &entries[0])
+		}
+	}
+	if len(checked) == 0 {
+		done(nil)
+		return
+	}
+	l.history.FindOutcomesUpTo(checkedIDs, true, math.MaxInt, l.query.IsAbandoned, func(audited []history.Entry, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		for i, entry := range audited {
+			if entry.Audit != nil {
+				checked[i].Audit = &historypb.Audit{}
+			}
+		}
+		l.checkExpiry(ids, entries, done)
 	})
 }
 

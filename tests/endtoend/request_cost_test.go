@@ -119,6 +119,18 @@ func TestLookupOfAStagedTransactionStaysWithinItsLimit(t *testing.T) {
 	}
 }
 
+func TestLookupWithoutAuditsIsNotChargedForThem(t *testing.T) {
+	c := startDocumentCluster(t)
+	starts := []client.StartRequest{{ID: "refused", Program: "refuse", Input: make([]int, documentLength)}, {ID: "committed", Program: "await"}}
+	c.startAll(starts...)
+	c.waitForAll(starts...)
+	response, err := c.leader.Lookup(c.ctx, &reprisev1.LookupRequest{Ids: slices.Repeat([]string{"refused", "committed"}, 1000)})
+	testkit.RequireNoError(t, err)
+	if refused := response.Transactions[1998]; refused.ErrorCode != "refused" || refused.ErrorMessage != "" || refused.GetExpired() || refused.Audit != nil {
+		t.Errorf("the transaction is %v, expected an abort without a message, an expiry or an audit", refused)
+	}
+}
+
 // The test counts reads instead of time, so it does not depend on the speed of the machine.
 func TestFloodOfReadsLetsTransactionsCommit(t *testing.T) {
 	c := startDocumentCluster(t)

@@ -25,11 +25,15 @@ func report(tx *reprise.Tx, byteCount int) (string, error) {
 	return strings.Repeat("x", byteCount), tx.Continue("await", []int{1})
 }
 
+// refuse aborts without a message, as an expired transaction seems to.
+func refuse(*reprise.Tx, []int) (int, error) { return 0, reprise.Errorf("refused", "") }
+
 func startChild(tx *reprise.Tx, _ struct{}) (int, error) {
 	tx.Start(reprise.StartRequest{ID: tx.ID() + "/child", Program: "await"})
 	return 0, visits.Add(tx, tx.ID(), 1)
 }
 
 func main() {
-	reprise.Serve(reprise.NewProgram("await", await), reprise.NewProgram("report", report), reprise.NewProgram("parent", startChild))
+	reprise.Serve(reprise.NewProgram("await", await), reprise.NewProgram("report", report), reprise.NewProgram("parent", startChild),
+		reprise.NewProgram("refuse", refuse))
 }
