@@ -129,7 +129,9 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 		s.channel.HandleStarted(source, message)
 
 	case exchange.KindExpire:
-		if !s.participant.HandlePositionsMessage(transaction, message) {
+		if message.OperationID == exchange.WriteLeaseOperation {
+			s.exchange.ExtendWriteLease(source, message)
+		} else if !s.participant.HandlePositionsMessage(transaction, message) {
 			s.exchange.HandleExpire(transaction, message)
 		}
 	case exchange.KindExpired:
@@ -216,6 +218,8 @@ func (s *State) handleExpired(source int, message *exchange.Message) {
 		}
 	case message.OperationID == exchange.PositionsOperation:
 		s.home.HandleRenewedPositions(source, message)
+	case message.OperationID == exchange.WriteLeaseOperation:
+		s.home.HandleRenewedWriteLease(source, message.Transaction)
 	case message.OperationID == exchange.CopyOperation:
 		s.channel.ConfirmCopyExpiry(message.Transaction)
 	default:

@@ -140,3 +140,20 @@ func TestUnreachableHomeDelaysUnlockedWritesOnlyForItsLease(t *testing.T) {
 	requireState(true, prepared)
 	c.requireNoLeak()
 }
+
+// Each round delivers the messages of the previous one.
+func TestUnlockedWriteCommitsOverLinksSlowerThanTheLease(t *testing.T) {
+	for _, delay := range []time.Duration{1600 * time.Millisecond, time.Minute} {
+		c := newCluster(t, 2)
+		c.checksInvariants, c.runtime = true, execution.NewRuntime(reprise.NewProgram("set", setLatestValues))
+		id := c.findKey("id", 1-keyspace.GetOwner(keyspace.NewAddress(keyspace.Map, "latest", "key"), 2))
+		c.startTransaction(id, "set", []string{"key"}, 0)
+		for range 20 {
+			c.time += delay.Microseconds()
+			c.runRound()
+		}
+		if c.outcomes[id] != "committed" {
+			t.Errorf("the outcome is %q after ten round trips of %v, expected a commit", c.outcomes[id], 2*delay)
+		}
+	}
+}

@@ -445,6 +445,8 @@ type Stream struct {
 	PassedBarrierClock  int64 `protobuf:"varint,21,opt,name=passed_barrier_clock,json=passedBarrierClock,proto3" json:"passed_barrier_clock,omitempty"`
 	// The clock of the last chunk from the group.
 	ReceivedClock int64 `protobuf:"varint,22,opt,name=received_clock,json=receivedClock,proto3" json:"received_clock,omitempty"`
+	// The latest end of a write lease that the group has requested.
+	WriteLeaseEnd int64 `protobuf:"varint,23,opt,name=write_lease_end,json=writeLeaseEnd,proto3" json:"write_lease_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +526,13 @@ func (x *Stream) GetPassedBarrierClock() int64 {
 func (x *Stream) GetReceivedClock() int64 {
 	if x != nil {
 		return x.ReceivedClock
+	}
+	return 0
+}
+
+func (x *Stream) GetWriteLeaseEnd() int64 {
+	if x != nil {
+		return x.WriteLeaseEnd
 	}
 	return 0
 }
@@ -1379,8 +1388,9 @@ type Ending struct {
 	RenewalCount   uint32 `protobuf:"varint,32,opt,name=renewal_count,json=renewalCount,proto3" json:"renewal_count,omitempty"`
 	// The other groups that own a key which the transaction writes without a lock.
 	UnlockedWriteOwners []uint32 `protobuf:"varint,33,rep,packed,name=unlocked_write_owners,json=unlockedWriteOwners,proto3" json:"unlocked_write_owners,omitempty"`
-	// Root.clock when they were sent PREPARE.
-	PrepareClock int64 `protobuf:"varint,34,opt,name=prepare_clock,json=prepareClock,proto3" json:"prepare_clock,omitempty"`
+	// The highest commit timestamp that they expect, once none is awaited.
+	WriteLeaseEnd          int64  `protobuf:"varint,34,opt,name=write_lease_end,json=writeLeaseEnd,proto3" json:"write_lease_end,omitempty"`
+	WriteLeaseRenewalCount uint32 `protobuf:"varint,35,opt,name=write_lease_renewal_count,json=writeLeaseRenewalCount,proto3" json:"write_lease_renewal_count,omitempty"`
 	// The transaction is held until an operator releases it.
 	IsQuarantined bool `protobuf:"varint,200,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1543,9 +1553,16 @@ func (x *Ending) GetUnlockedWriteOwners() []uint32 {
 	return nil
 }
 
-func (x *Ending) GetPrepareClock() int64 {
+func (x *Ending) GetWriteLeaseEnd() int64 {
 	if x != nil {
-		return x.PrepareClock
+		return x.WriteLeaseEnd
+	}
+	return 0
+}
+
+func (x *Ending) GetWriteLeaseRenewalCount() uint32 {
+	if x != nil {
+		return x.WriteLeaseRenewalCount
 	}
 	return 0
 }
@@ -2423,7 +2440,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\x12:\n" +
 	"\aupgrade\x18\xc8\x01 \x01(\v2\x1f.reprise.engine.v1.UpgradeStateR\aupgrade\x12;\n" +
 	"\tplacement\x18\x96\x01 \x01(\v2\x1c.reprise.engine.v1.PlacementR\tplacement\x128\n" +
-	"\bhandover\x18\x9e\x01 \x01(\v2\x1b.reprise.engine.v1.HandoverR\bhandover\"\xb7\x02\n" +
+	"\bhandover\x18\x9e\x01 \x01(\v2\x1b.reprise.engine.v1.HandoverR\bhandover\"\xdf\x02\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
@@ -2431,7 +2448,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14unacknowledged_bytes\x18\x04 \x01(\x04R\x13unacknowledgedBytes\x122\n" +
 	"\x15pending_barrier_clock\x18\x14 \x01(\x03R\x13pendingBarrierClock\x120\n" +
 	"\x14passed_barrier_clock\x18\x15 \x01(\x03R\x12passedBarrierClock\x12%\n" +
-	"\x0ereceived_clock\x18\x16 \x01(\x03R\rreceivedClock\"p\n" +
+	"\x0ereceived_clock\x18\x16 \x01(\x03R\rreceivedClock\x12&\n" +
+	"\x0fwrite_lease_end\x18\x17 \x01(\x03R\rwriteLeaseEnd\"p\n" +
 	"\n" +
 	"Activation\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -2516,7 +2534,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xa4\x06\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xe2\x06\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2541,8 +2559,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
 	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +
 	"\rrenewal_count\x18  \x01(\rR\frenewalCount\x122\n" +
-	"\x15unlocked_write_owners\x18! \x03(\rR\x13unlockedWriteOwners\x12#\n" +
-	"\rprepare_clock\x18\" \x01(\x03R\fprepareClock\x12&\n" +
+	"\x15unlocked_write_owners\x18! \x03(\rR\x13unlockedWriteOwners\x12&\n" +
+	"\x0fwrite_lease_end\x18\" \x01(\x03R\rwriteLeaseEnd\x129\n" +
+	"\x19write_lease_renewal_count\x18# \x01(\rR\x16writeLeaseRenewalCount\x12&\n" +
 	"\x0eis_quarantined\x18\xc8\x01 \x01(\bR\risQuarantined\"\xf1\x03\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +

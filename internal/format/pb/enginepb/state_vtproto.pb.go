@@ -349,6 +349,13 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteLeaseEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteLeaseEnd))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.ReceivedClock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedClock))
 		i--
@@ -1296,8 +1303,15 @@ func (m *Ending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.PrepareClock != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrepareClock))
+	if m.WriteLeaseRenewalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteLeaseRenewalCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.WriteLeaseEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteLeaseEnd))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -2506,6 +2520,9 @@ func (m *Stream) SizeVT() (n int) {
 	if m.ReceivedClock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceivedClock))
 	}
+	if m.WriteLeaseEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteLeaseEnd))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2947,8 +2964,11 @@ func (m *Ending) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.PrepareClock != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PrepareClock))
+	if m.WriteLeaseEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteLeaseEnd))
+	}
+	if m.WriteLeaseRenewalCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteLeaseRenewalCount))
 	}
 	if m.IsQuarantined {
 		n += 3
@@ -4200,6 +4220,25 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReceivedClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteLeaseEnd", wireType)
+			}
+			m.WriteLeaseEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteLeaseEnd |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7239,9 +7278,9 @@ func (m *Ending) UnmarshalVT(dAtA []byte) error {
 			}
 		case 34:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PrepareClock", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteLeaseEnd", wireType)
 			}
-			m.PrepareClock = 0
+			m.WriteLeaseEnd = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7251,7 +7290,26 @@ func (m *Ending) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PrepareClock |= int64(b&0x7F) << shift
+				m.WriteLeaseEnd |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteLeaseRenewalCount", wireType)
+			}
+			m.WriteLeaseRenewalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteLeaseRenewalCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10037,6 +10095,25 @@ func (m *Stream) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReceivedClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteLeaseEnd", wireType)
+			}
+			m.WriteLeaseEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteLeaseEnd |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13067,9 +13144,9 @@ func (m *Ending) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 34:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PrepareClock", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteLeaseEnd", wireType)
 			}
-			m.PrepareClock = 0
+			m.WriteLeaseEnd = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13079,7 +13156,26 @@ func (m *Ending) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PrepareClock |= int64(b&0x7F) << shift
+				m.WriteLeaseEnd |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteLeaseRenewalCount", wireType)
+			}
+			m.WriteLeaseRenewalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteLeaseRenewalCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -17,12 +17,6 @@ const (
 	barrierGroupShift  = 64 - core.HomeBits
 )
 
-// WriteLease lets the owner of a key that is written without a lock stop waiting for the barrier to an unreachable home.
-// A home commits such a write at most WriteLease above a clock that it knows the owner to have received from it: that of
-// the PREPARE, or of an answered barrier. Both sides compare only hybrid logical clocks, so a wrong wall clock costs only
-// time. It is in microseconds, and must exceed the round trip between groups, or no such write commits.
-const WriteLease = 3_000_000
-
 func getBarrierKey(group int, clock int64) uint64 {
 	return uint64(group)<<barrierGroupShift | uint64(clock)
 }

@@ -44,7 +44,7 @@ func (s *State) divertMessage(home int, message *Message) bool {
 	switch message.Kind {
 	case KindAnswer, KindReturnRequest, KindQuarantined, KindChecked, KindStarted:
 	case KindExpired:
-		if message.OperationID == PositionsOperation {
+		if message.OperationID == PositionsOperation || message.OperationID == WriteLeaseOperation {
 			return false
 		}
 	default:

@@ -30,6 +30,8 @@ const (
 	PositionsOperation = math.MaxUint32
 	// CopyOperation makes an EXPIRE ask for the end of the TTL of a copy, whose sequence replaces the transaction.
 	CopyOperation = PositionsOperation - 1
+	// WriteLeaseOperation makes an EXPIRE extend the WriteLease of its stream to its timestamp.
+	WriteLeaseOperation = PositionsOperation - 2
 )
 
 // PostponedReceiptTimestamp marks a CONFIRM_RECEIPT that only ends the deferral. The next step sends the confirmation.

@@ -168,7 +168,8 @@ func (s *State) commitIfReady(t *Transaction) {
 		return
 	}
 	timestamp := max(t.Ending.Timestamp, s.Root.Clock+1)
-	if s.awaitsWriteLeases(t, timestamp) {
+	if t.exceedsWriteLease(timestamp) {
+		s.renewWriteLease(t)
 		return
 	}
 	s.stopWithdrawalTimer(t)

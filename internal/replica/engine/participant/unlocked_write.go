@@ -31,13 +31,12 @@ func (s *State) awaitsEarlierWrites(p *holds.Participation, effects []progress.E
 				p.OverflowCheck.Clock = s.Root.Clock
 			}
 			mayCommitBy := func(home int, clock int64) bool {
-				leaseEnd := min(clock, s.Root.Streams[home].ReceivedClock) + exchange.WriteLease
-				return home != p.Home && s.Root.Clock < leaseEnd && s.exchange.MayCommitBy(home, clock)
+				return home != p.Home && s.Root.Clock < s.exchange.GetWriteLeaseEnd(home, clock) && s.exchange.MayCommitBy(home, clock)
 			}
 			if prepared, exists := s.accounts.GetAccount(e.Address).FindBlockingPrepare(p.OverflowCheck.Clock, mayCommitBy); exists {
 				home, _ := core.SplitReference(prepared)
 				s.exchange.AwaitBarrier(home, p.OverflowCheck.Clock, timers.OverflowCheck, 0, p.GetReference())
-				s.timers.Insert(newLeaseTimer(p))
+				s.timers.Insert(newLeaseTimer(p, s.Root.Streams[home].WriteLeaseEnd))
 				return true
 			}
 		}
@@ -45,14 +44,14 @@ func (s *State) awaitsEarlierWrites(p *holds.Participation, effects []progress.E
 	return false
 }
 
-func newLeaseTimer(p *holds.Participation) timers.Timer {
-	return timers.New(p.OverflowCheck.Clock+exchange.WriteLease, timers.OverflowCheck, 0, p.GetReference())
+func newLeaseTimer(p *holds.Participation, minTime int64) timers.Timer {
+	return timers.New(max(minTime, p.OverflowCheck.Clock+exchange.WriteLease), timers.OverflowCheck, 0, p.GetReference())
 }
 
-// stopLeaseTimer only saves work, because a needless timers.OverflowCheck has no effect.
+// stopLeaseTimer only saves work, because a needless timers.OverflowCheck has no effect. It leaves that of an extended lease.
 func (s *State) stopLeaseTimer(p *holds.Participation) {
 	if p.OverflowCheck.Clock != 0 {
-		s.timers.Delete(newLeaseTimer(p))
+		s.timers.Delete(newLeaseTimer(p, 0))
 	}
 }
 

@@ -191,7 +191,7 @@ var bugs = []bug{
 	{"prepare-overtakes-stage", "replica/engine/participant/prepare.go", "s.DeferSuccessor(successor)", ""},
 	{"late-write-replaces-value", "replica/engine/participant/unlocked_write.go", "hasLast && change.Compare(&last) < 0", "false"},
 	{"write-overtakes-reported-write", "replica/engine/participant/unlocked_write.go", "len(e.GetWriterID()) > 0", "false"},
-	{"write-outlasts-its-lease", "replica/engine/home/commit.go", "s.awaitsWriteLeases(t, timestamp)", "false"},
+	{"write-outlasts-its-lease", "replica/engine/home/commit.go", "t.exceedsWriteLease(timestamp)", "false"},
 	{"stage-drops-cancellation", "replica/engine/home/commit.go", "if !step.HasContinuation {", "if true {"},
 	{"stages-share-keys", "program/execution/fetch.go", "e.stage.committedCount > 0", "false"},
 	{"scan-skips-stage", "replica/engine/home/inheritance.go", "previous.getScanNumber()", "0"},
