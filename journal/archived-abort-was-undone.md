@@ -22,7 +22,7 @@ Their requests are held, and one that would commit more than the source did is q
 **Cost.** After `--time`, or if a group's log continues 0.4 s beyond the cut, `seal` takes as long as `restore orphans`, and needs disk for one group's state. That time is not measured at scale.
 After an ordinary disaster it replays nothing. Undoing many aborts takes one `quarantine release` for each.
 
-**Remains.** A damaged log makes the restore lossy, and its later aborts stay unknown. So do those in a group that was both added and removed after the cut, and those of an archive that has only an earlier format.
+**Remains.** A damaged log makes the restore lossy, and its later aborts stay unknown. So do those in a group that was both added and removed after the cut, which `seal` reports, and those of an archive that has only an earlier format.
 
 **Test.** `TestExactRestoreCommitsNothingThatTheSourceHasAborted`, on real processes.
 
@@ -37,5 +37,7 @@ An independent test, by a model, broke it in six ways.
 | A missing temporary directory sealed a plan without aborts, for good. | Every error counted as damage. | `seal` fails, unless the archive is damaged or `--skip-aborts` is given. |
 | Aborts in an added group, or in a cluster that was restored after the cut, were unknown. | Only the cut's own logs were read. | `seal` reads the histories of the other groups in the latest cut. |
 | After a move, a stage that the source had committed was quarantined. | Stages were counted per group. | The count is that of the abort's outcome. |
+
+That move of the check made a `Cancel` of such a transaction wait without an end, because its hold looked like that of an upgrade. The same test found it, and it is fixed.
 
 Tests: `TestRestoreKnowsTheAbortsOfAGroupThatWasAddedAfterTheCut` and `TestUndoneAbortKeepsTheHoldOfADismissedPayment`. A transaction that has returned at the cut, and a later restore, have only the finder's cases.

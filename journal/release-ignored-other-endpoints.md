@@ -10,6 +10,7 @@
 **Fix.** A release without orphans marks its endpoint as reconciled. The one that finds all endpoints marked ends all holds. Each release or booking first removes the mark, so a corrected list counts, and so does a further restore.
 
 The first fix decided by the marks that it had read before the booking, so two concurrent releases each left the rest to the other. An independent test found that. Each now reads them after setting its own.
+A bridge ignores the mark, so before the conversion the command fails instead of waiting for good.
 
 | Rejected | Reason |
 |---|---|

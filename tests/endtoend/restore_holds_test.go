@@ -197,6 +197,8 @@ func TestExactRestoreCommitsNothingThatTheSourceHasAborted(t *testing.T) {
 	}
 	d.requirePaidJobs("mistake")
 
+	d.requireCommand(true, "", "tx", "cancel", "staged")
+	d.requireOutcome("staged", "cancelled")
 	d.requireCommand(true, "", "tx", "terminate", "ledger")
 	d.requireOutcome("ledger", "terminated")
 	d.requireCommand(true, "", "quarantine", "release", "child")

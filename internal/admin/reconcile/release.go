@@ -123,7 +123,12 @@ func (r *release) endHolds(ctx context.Context) error {
 		return err
 	}
 	var released, remaining []string
-	for _, held := range ListHeldEndpoints(statuses) {
+	heldEndpoints := ListHeldEndpoints(statuses)
+	for _, held := range heldEndpoints {
+		if held.Name == r.endpoint && !held.IsReconciled && len(heldEndpoints) > 1 && !r.ignoresOtherEndpoints {
+			return reprisev1.NewError(rpc.FailedPrecondition, "the cluster has not kept the release of %q; repeat it once no other command "+
+				"releases that endpoint, and 'reprise cluster upgrade' has finished", r.endpoint)
+		}
 		if held.Name == r.endpoint || held.IsReconciled && !r.ignoresOtherEndpoints {
 			released = append(released, held.Name)
 		} else {

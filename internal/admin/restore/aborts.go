@@ -80,6 +80,11 @@ func (a *abortSearch) searchLaterGroups(ctx context.Context) error {
 	if err := latest.selectCut(); err != nil || latest.plan.Cut.FormatVersion != formatversion.Latest {
 		return a.tolerateDamage(err)
 	}
+	for _, group := range latest.GetLayout().RemovedGroups {
+		if int(group) >= len(cut.Groups) {
+			a.source.addUnknownAborts(fmt.Sprintf("group %d was added and removed since", group))
+		}
+	}
 	for _, group := range latest.GetLayout().ListGroups() {
 		if latest.plan.Cut.SourceID == cut.SourceID && group < len(cut.Groups) && cut.FormatVersion == formatversion.Latest {
 			continue

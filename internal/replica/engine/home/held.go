@@ -93,7 +93,7 @@ func (s *State) RevertFinishedTransaction(number uint64) {
 }
 
 func (t *Transaction) isReverted() bool {
-	return t.Ending.GetHasReturned() && t.Ending.HoldCause == nil
+	return t.Ending.GetHasReturned() && t.Ending.HoldCause == nil && !t.isQuarantined()
 }
 
 // ResumeRevertedTransaction makes a transaction runnable after RevertFinishedTransaction.
