@@ -13,6 +13,10 @@
 **The reply type.** A second test migrated waiting payments from the reply type `struct{}` to a receipt. The node still skipped its checks for them, so the new code took a job's 202, a 206 and Latin-1 text as results.
 A recorded reply has skipped them for good, so both a pending and a recorded fetch now keep `struct{}` (`TestMigrationKeepsTheEmptyReplyType`). A target of an earlier SDK does not report the type of a pending one.
 
+A third test recorded such a reply while another branch held the transaction, so that the source never read it. The choice now says that it is unchecked, at three bytes per reply of that type.
+
+**Not changed.** An undecodable reply that was recorded under `AllowAbort`, but is still unread, reaches a target without it. The source would abort in the same way, so a refusal would save nothing.
+
 **Not reproduced.** By reading, a migration to a stricter reply type between the check of a reply and its entry has the same effect.
 
 **Test.** `TestMigrationDoesNotRemoveAllowAbortDuringAPayment`, on real processes.

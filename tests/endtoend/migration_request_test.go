@@ -35,12 +35,31 @@ func TestMigrationDoesNotRemoveAllowAbortDuringAPayment(t *testing.T) {
 
 func TestMigrationKeepsTheEmptyReplyType(t *testing.T) {
 	t.Parallel()
+	job, isHeld := newReply(http.StatusAccepted, `{"receipt":"job"}`, "Location", "/jobs/1"), make(chan struct{})
 	bank := newScriptedService(map[string][]http.HandlerFunc{
-		"pending": newReplies(http.StatusTooManyRequests), "recorded": {newReply(http.StatusAccepted, `{"receipt":"job"}`, "Location", "/jobs/1")},
+		"pending": newReplies(http.StatusTooManyRequests), "recorded": {job},
+		"unread": {func(response http.ResponseWriter, request *http.Request) {
+			select {
+			case <-isHeld:
+				job(response, request)
+			case <-request.Context().Done():
+			}
+		}},
 	})
 	server := httptest.NewServer(bank)
 	t.Cleanup(server.Close)
-	c := startProgramCluster(t, "./testdata/aborts", localcluster.Config{GroupCount: 1, Endpoints: map[string]topology.Endpoint{"bank": {URL: server.URL}}})
+	c := startProgramCluster(t, "./testdata/aborts", localcluster.Config{GroupCount: 1, Endpoints: map[string]topology.Endpoint{
+		"bank": {URL: server.URL, Timeout: topology.Duration(time.Minute)},
+	}})
+	c.startAll(client.StartRequest{ID: "unread", Program: "pay-beside-panic"})
+	c.waitForCondition("the bank has the request", func() bool { return len(bank.getRequestTimes("unread")) > 0 })
+	c.sendAll(client.Message{ID: "panic", Name: "amounts", Key: []string{"panic"}, Payload: 1})
+	c.waitForEndOrHold("unread")
+	close(isHeld)
+	c.waitForCondition("the reply is recorded", func() bool {
+		description, err := c.client.DescribeTransaction(c.ctx, "unread")
+		return err == nil && strings.Contains(description.String(), "receipt")
+	})
 	for id, expectedWait := range map[string]string{"pending": "bank", "recorded": "amounts"} {
 		c.startAll(client.StartRequest{ID: id, Program: "pay-and-wait"})
 		c.waitForCondition(id+" waits", func() bool {
@@ -50,7 +69,7 @@ func TestMigrationKeepsTheEmptyReplyType(t *testing.T) {
 	}
 	typed := filepath.Join(t.TempDir(), "typed")
 	testkit.RequireNoError(t, exec.CommandContext(c.ctx, "go", "build", "-o", typed, "-ldflags=-X main.variant=typed", "./testdata/aborts").Run())
-	for _, expectedText := range []string{"(fetch) has the reply type struct{}", "it had the reply type struct{}"} {
+	for _, expectedText := range []string{"(fetch) has the reply type struct{}", "differently: it had the reply type struct{}", "but it had the reply type struct{}"} {
 		c.requireCommand(false, expectedText, "deploy", typed, "--migrate")
 	}
 }

@@ -24,7 +24,10 @@ const (
 	earlierSDKReason  = "an executable of an earlier SDK does not report the types of the values that it reads; " + declarationAdvice
 )
 
-var emptyStructFields = payload.MarshalGoFields(new(struct{}))
+var (
+	emptyStructFields = payload.MarshalGoFields(new(struct{}))
+	errUncheckedReply = errors.New("it had the reply type struct{}, whose replies are not checked")
+)
 
 // Deployment is the source or the target of a migration.
 type Deployment struct {
@@ -165,11 +168,32 @@ func (c *check) compareSteps(source, target *programpb.Step) (reason string) {
 			return fmt.Sprintf("the program reads %s differently: %v", key.subject, err)
 		}
 	}
+	if reading := c.findUncheckedReading(sourceGroups, target); reading != nil {
+		return fmt.Sprintf("the program reads %s, but %v", reading.Subject, errUncheckedReply)
+	}
 	hasValue := slices.ContainsFunc(source.Readings, func(reading *programpb.Reading) bool { return !reading.Failed })
 	if hasValue && (len(source.GoTypes) == 0 || len(target.GoTypes) == 0) && !c.status.HasUnchangedTypes {
 		return earlierSDKReason
 	}
 	return ""
+}
+
+// findUncheckedReading returns a reading of target for an unchecked reply that the source has failed to reach, or nil.
+func (c *check) findUncheckedReading(sourceGroups map[valueKey][]*programpb.Reading, target *programpb.Step) *programpb.Reading {
+	var record programpb.Record
+	_ = record.UnmarshalVTUnsafe(c.task.Record) // The target has replayed it.
+	isUnchecked := map[uint64]bool{}
+	for _, choice := range record.Choices {
+		if choice.IsUnchecked {
+			isUnchecked[payload.Recorded{Data: choice.Value, IsReply: true}.GetDigest()] = true
+		}
+	}
+	for _, reading := range target.Readings {
+		if isUnchecked[reading.Digest] && sourceGroups[valueKey{reading.Subject, reading.Digest}] == nil && !bytes.Equal(reading.GoFields, emptyStructFields) {
+			return reading
+		}
+	}
+	return nil
 }
 
 // compareGroups compares the readings of one value, which has several if a program decodes it as several types. They
@@ -207,7 +231,7 @@ func (c *check) compareReadings(value payload.Recorded, source, target *programp
 	case len(source.GoFields) == 0 || len(target.GoFields) == 0:
 		return errors.New("it is too large to compare")
 	case value.IsReply && bytes.Equal(source.GoFields, emptyStructFields) && !bytes.Equal(target.GoFields, emptyStructFields):
-		return errors.New("it had the reply type struct{}, whose replies are not checked")
+		return errUncheckedReply
 	}
 	return value.CompareReadings(source.GoFields, target.GoFields, c.status.IsHeld)
 }

@@ -161,8 +161,8 @@ func IsUnresolved(pending *enginepb.PendingOperation) bool { return home.IsUnres
 func IsFetch(operation *enginepb.PendingOperation) bool { return home.IsFetch(operation) }
 
 // SetBodyRules is [home.SetBodyRules].
-func SetBodyRules(choice *programpb.Choice, protocolVersion uint32, checksUsedMembers bool) {
-	home.SetBodyRules(choice, protocolVersion, checksUsedMembers)
+func SetBodyRules(choice *programpb.Choice, protocolVersion uint32, checksUsedMembers bool, decodesReply *bool) {
+	home.SetBodyRules(choice, protocolVersion, checksUsedMembers, decodesReply)
 }
 
 // GetKeyID is [home.GetKeyID].

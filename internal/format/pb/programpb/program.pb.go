@@ -629,6 +629,8 @@ type Choice struct {
 	RefusesNullNumbers bool `protobuf:"varint,42,opt,name=refuses_null_numbers,json=refusesNullNumbers,proto3" json:"refuses_null_numbers,omitempty"`
 	// FETCH: the checks of the body cover every member that the reply type uses, and no other. Earlier SDKs ignore it.
 	ChecksUsedMembers bool `protobuf:"varint,47,opt,name=checks_used_members,json=checksUsedMembers,proto3" json:"checks_used_members,omitempty"`
+	// FETCH: the reply type was struct{}, so nothing has checked that the body is a final and exact result.
+	IsUnchecked bool `protobuf:"varint,48,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
 	// The cause of a failed fetch, of an undecodable reply, or of a lock timeout that ended a deadlock.
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	// If set, this is the only field, and the element is a marker instead of an answer: every later execution skips
@@ -784,6 +786,13 @@ func (x *Choice) GetRefusesNullNumbers() bool {
 func (x *Choice) GetChecksUsedMembers() bool {
 	if x != nil {
 		return x.ChecksUsedMembers
+	}
+	return false
+}
+
+func (x *Choice) GetIsUnchecked() bool {
+	if x != nil {
+		return x.IsUnchecked
 	}
 	return false
 }
@@ -2405,7 +2414,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x05 \x01(\x03R\rafterSequence\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xb3\a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xd6\a\n" +
 	"\x06Choice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -2427,7 +2436,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"signedBody\x12(\n" +
 	"\x10is_from_operator\x18) \x01(\bR\x0eisFromOperator\x120\n" +
 	"\x14refuses_null_numbers\x18* \x01(\bR\x12refusesNullNumbers\x12.\n" +
-	"\x13checks_used_members\x18/ \x01(\bR\x11checksUsedMembers\x12\x16\n" +
+	"\x13checks_used_members\x18/ \x01(\bR\x11checksUsedMembers\x12!\n" +
+	"\fis_unchecked\x180 \x01(\bR\visUnchecked\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12\x1f\n" +
 	"\vstrict_body\x18\r \x01(\bR\n" +
 	"strictBody\x12;\n" +

@@ -331,6 +331,18 @@ func (m *Choice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.IsUnchecked {
+		i--
+		if m.IsUnchecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ChecksUsedMembers {
 		i--
 		if m.ChecksUsedMembers {
@@ -2132,6 +2144,9 @@ func (m *Choice) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyReplacementCount))
 	}
 	if m.ChecksUsedMembers {
+		n += 3
+	}
+	if m.IsUnchecked {
 		n += 3
 	}
 	if m.StageStart != nil {
@@ -3986,6 +4001,26 @@ func (m *Choice) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChecksUsedMembers = bool(v != 0)
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnchecked = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StageStart", wireType)
@@ -9148,6 +9183,26 @@ func (m *Choice) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ChecksUsedMembers = bool(v != 0)
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnchecked = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StageStart", wireType)

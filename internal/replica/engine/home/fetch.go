@@ -115,18 +115,19 @@ func (s *State) RecordFetchReply(reply *enginepb.FetchReply) {
 }
 
 func (s *State) recordFetchChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
-	s.setBodyRules(t, choice)
+	s.setBodyRules(t, pending, choice)
 	s.recordChoice(t, pending, choice)
 }
 
-func (s *State) setBodyRules(t *Transaction, choice *programpb.Choice) {
+func (s *State) setBodyRules(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
 	manifest := s.catalog.GetDeployment(t.Deployment).GetManifest()
-	SetBodyRules(choice, manifest.GetProtocolVersion(), manifest.GetChecksUsedMembers())
+	SetBodyRules(choice, manifest.GetProtocolVersion(), manifest.GetChecksUsedMembers(), pending.Fetch.DecodesReply)
 }
 
 // SetBodyRules notes in the new choice of a fetch how a deployment decodes the body, so that a later deployment replays
-// it in the same way. protocolVersion and checksUsedMembers are from its manifest.
-func SetBodyRules(choice *programpb.Choice, protocolVersion uint32, checksUsedMembers bool) {
+// it in the same way. protocolVersion and checksUsedMembers are from its manifest, and decodesReply from the fetch.
+func SetBodyRules(choice *programpb.Choice, protocolVersion uint32, checksUsedMembers bool, decodesReply *bool) {
+	choice.IsUnchecked = choice.Status == fetchSucceeded && decodesReply != nil && !*decodesReply
 	choice.StrictBody = choice.Status == fetchSucceeded && protocolVersion > 1
 	choice.RefusesNullNumbers = choice.StrictBody && bytes.Contains(choice.Value, []byte("null"))
 	choice.ChecksUsedMembers = checksUsedMembers && choice.StrictBody &&

@@ -167,7 +167,7 @@ func (s *State) NewReplyCheck(number uint64, operation uint32, httpStatus int, b
 	task.TransactionId, task.Name, task.Input = strings.Clone(t.Id), strings.Clone(t.Program), bytes.Clone(t.Input)
 	task.Kind, task.Endpoint = programpb.TaskKind_TASK_KIND_VALIDATE_REPLY, strings.Clone(pending.Endpoint)
 	task.Reply = &programpb.Choice{Operation: operation, Number: int64(httpStatus), Value: body}
-	s.setBodyRules(t, task.Reply)
+	s.setBodyRules(t, pending, task.Reply)
 	if task.Reply.StrictBody && s.catalog.PredatesAllowAbort(t.Deployment) {
 		task.Kind, task.Record = programpb.TaskKind_TASK_KIND_REPLAY, progress.AppendAnswer(task.Record, pending, task.Reply)
 	}

@@ -126,7 +126,7 @@ func (f *Scheduler) predictReply(job *Job, choice *programpb.Choice) {
 	choice.Kind, choice.Digest = programpb.OperationKind_OPERATION_KIND_FETCH, job.Digest
 	choice.FetchId, choice.KeyHasDigest, choice.KeyReplacementCount = job.FetchID, job.KeyID != job.FetchID, job.KeyReplacementCount
 	deployment := f.State.GetDeployment(t.Deployment)
-	engine.SetBodyRules(choice, deployment.ProtocolVersion, deployment.ChecksUsedMembers)
+	engine.SetBodyRules(choice, deployment.ProtocolVersion, deployment.ChecksUsedMembers, job.DecodesReply)
 	buffer := f.records.New(len(t.Record) + choice.SizeVT() + binary.MaxVarintLen32 + 1)
 	t.Record = engine.AppendChoice(append(buffer, t.Record...), choice)
 	f.PredictStep(t)

@@ -35,6 +35,18 @@ func payAndWait(tx *reprise.Tx, _ struct{}) (reply struct{ Receipt string }, err
 	return reply, err
 }
 
+// payBesidePanic is held before it reads its reply, except in the variant "typed".
+func payBesidePanic(tx *reprise.Tx, input struct{}) (struct{ Receipt string }, error) {
+	tx.Go(func() error {
+		proofs.Key("panic").Receive(tx)
+		if variant != "typed" {
+			panic("held")
+		}
+		return nil
+	})
+	return payAndWait(tx, input)
+}
+
 // payAndCredit pays, and adds the amount of a message to a counter.
 func payAndCredit(tx *reprise.Tx, hasFollowUp bool) (struct{}, error) {
 	if hasFollowUp {
@@ -82,5 +94,6 @@ func changeTotal(tx *reprise.Tx, delta int64) (struct{}, error) {
 func main() {
 	reprise.Serve(reprise.NewProgram("pay-and-credit", payAndCredit), reprise.NewProgram("compensate", compensatePayment),
 		reprise.NewProgram("change-total", changeTotal), reprise.NewProgram("pay-beside-wait", payBesideWait),
-		reprise.NewProgram("pay-for-receipt", payForReceipt), reprise.NewProgram("pay-and-wait", payAndWait))
+		reprise.NewProgram("pay-for-receipt", payForReceipt), reprise.NewProgram("pay-and-wait", payAndWait),
+		reprise.NewProgram("pay-beside-panic", payBesidePanic))
 }
