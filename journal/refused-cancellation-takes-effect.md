@@ -9,5 +9,6 @@ and forwarded the attempt: 5 of 20 transactions aborted after `failed_preconditi
 
 **Cost.** A lost response now hides the refusal of an open transaction, until the caller repeats the call. The tests of the Python and TypeScript clients expected `failed_precondition` in that case,
 which a client cannot tell from a delayed request. They now expect that only for a committed transaction, or without a fault. Earlier clients keep the bug.
+CI then failed in the bank check, which expected a final answer from one call. It and the link check now repeat the call, under unchanged rules.
 
 **Tests.** Those two, on real processes, and `TestRefusalOfAnOpenTransactionCoversOnlyAnsweredCancellations`.

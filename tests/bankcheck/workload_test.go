@@ -120,6 +120,10 @@ func (c *check) runContract(current *contract) (err error) {
 			time.Sleep(current.delay)
 		}
 		_, err := interrupt(ctx, current.id)
+		// A payment has no later stage that an unanswered attempt could abort, so the refusal of a repetition is final.
+		for errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil {
+			_, err = interrupt(ctx, current.id)
+		}
 		current.interruptionErr = err
 		if err != nil && !errors.Is(err, client.ErrFailedPrecondition) {
 			return fmt.Errorf("%s: %w", current.interruption, err)

@@ -85,6 +85,10 @@ func (o *outcomeRecorder) runPayment(endpoint string) (payment finishedPayment) 
 		ctx, cancel := context.WithTimeout(o.ctx, callTimeout)
 		defer cancel()
 		_, err := interrupt(ctx, request.ID)
+		// A payment has no later stage that an unanswered attempt could abort, so the refusal of a repetition is final.
+		for errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil {
+			_, err = interrupt(ctx, request.ID)
+		}
 		isInterrupted = err == nil
 		o.checkRule("a cancellation is decided", err == nil || errors.Is(err, client.ErrFailedPrecondition), request, err)
 	}
