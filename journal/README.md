@@ -638,3 +638,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A leader whose disk stalled again and again kept leading](stalling-leader-disk.md)
 - [One failed group stopped every writer of an `UnlockedMap` key](failed-group-stops-unlocked-writes.md)
 - [A replaced move reported success](replaced-move-reported-success.md)
+- [An answer that waited for disk space blocked a resize, and nothing said so](deferred-answer-blocks-a-resize.md)

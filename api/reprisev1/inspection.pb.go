@@ -1407,8 +1407,10 @@ type ParticipantDescription struct {
 	Holds []*GrantedHold `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
 	// Not zero once the group has prepared.
 	PrepareTimestamp int64 `protobuf:"varint,4,opt,name=prepare_timestamp,json=prepareTimestamp,proto3" json:"prepare_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The group has granted a request, and holds the answer back until the disks of the home group or its own outbox have room.
+	HasDeferredAnswer *bool `protobuf:"varint,5,opt,name=has_deferred_answer,json=hasDeferredAnswer,proto3,oneof" json:"has_deferred_answer,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ParticipantDescription) Reset() {
@@ -1467,6 +1469,13 @@ func (x *ParticipantDescription) GetPrepareTimestamp() int64 {
 		return x.PrepareTimestamp
 	}
 	return 0
+}
+
+func (x *ParticipantDescription) GetHasDeferredAnswer() bool {
+	if x != nil && x.HasDeferredAnswer != nil {
+		return *x.HasDeferredAnswer
+	}
+	return false
 }
 
 type GrantedHold struct {
@@ -2609,12 +2618,14 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x06sender\x18\a \x01(\tR\x06sender\x12\x1f\n" +
 	"\vtime_micros\x18\b \x01(\x03R\n" +
 	"timeMicros\x12)\n" +
-	"\x10rejection_reason\x18\t \x01(\tR\x0frejectionReason\"\xa0\x01\n" +
+	"\x10rejection_reason\x18\t \x01(\tR\x0frejectionReason\"\xed\x01\n" +
 	"\x16ParticipantDescription\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12-\n" +
 	"\x05holds\x18\x03 \x03(\v2\x17.reprise.v1.GrantedHoldR\x05holds\x12+\n" +
-	"\x11prepare_timestamp\x18\x04 \x01(\x03R\x10prepareTimestamp\"\xd6\x01\n" +
+	"\x11prepare_timestamp\x18\x04 \x01(\x03R\x10prepareTimestamp\x123\n" +
+	"\x13has_deferred_answer\x18\x05 \x01(\bH\x00R\x11hasDeferredAnswer\x88\x01\x01B\x16\n" +
+	"\x14_has_deferred_answer\"\xd6\x01\n" +
 	"\vGrantedHold\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.reprise.v1.WaitKindR\x04kind\x12 \n" +
@@ -2842,6 +2853,7 @@ func file_reprise_v1_inspection_proto_init() {
 	file_reprise_v1_inspection_proto_msgTypes[2].OneofWrappers = []any{}
 	file_reprise_v1_inspection_proto_msgTypes[5].OneofWrappers = []any{}
 	file_reprise_v1_inspection_proto_msgTypes[7].OneofWrappers = []any{}
+	file_reprise_v1_inspection_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1198,6 +1198,16 @@ func (m *ParticipantDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDeferredAnswer != nil {
+		i--
+		if *m.HasDeferredAnswer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.PrepareTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrepareTimestamp))
 		i--
@@ -2668,6 +2678,9 @@ func (m *ParticipantDescription) SizeVT() (n int) {
 	}
 	if m.PrepareTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrepareTimestamp))
+	}
+	if m.HasDeferredAnswer != nil {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6594,6 +6607,27 @@ func (m *ParticipantDescription) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDeferredAnswer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.HasDeferredAnswer = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12757,6 +12791,27 @@ func (m *ParticipantDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDeferredAnswer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.HasDeferredAnswer = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

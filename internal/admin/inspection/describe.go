@@ -122,6 +122,11 @@ func (d *description) mergeShares(ctx context.Context, request *reprisev1.Descri
 			alternatives = append(alternatives, fmt.Sprintf("an answer to its %s request from %s", programtext.FormatEnum(wait.Kind), programtext.FormatGroups(wait.Groups)))
 		}
 		wait.Description = strings.Join(alternatives, " or ")
+		for _, participant := range d.Participants {
+			if participant.GetHasDeferredAnswer() && d.lacksShare(wait) && slices.Contains(wait.Groups, participant.Group) {
+				wait.Description += fmt.Sprintf("; group %d holds an answer back until the disks of group %d and the outbox to it have room", participant.Group, d.Summary.Group)
+			}
+		}
 	}
 }
 

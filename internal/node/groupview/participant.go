@@ -21,6 +21,9 @@ func DescribeParticipant(group int, participant replica.ParticipantCopy) *repris
 	response := &reprisev1.InspectParticipantResponse{
 		Participant: &reprisev1.ParticipantDescription{Group: uint32(group), PrepareTimestamp: participation.PrepareTimestamp},
 	}
+	if participation.HasDeferredAnswer {
+		response.Participant.HasDeferredAnswer = new(true)
+	}
 	for _, hold := range participation.Holds {
 		if hold.IsRejected {
 			continue // It holds nothing, and only keeps its message from being granted again.

@@ -140,7 +140,7 @@ func (s *State) exportSettledShards(progress *enginepb.MoveProgress) bool {
 	case isReady:
 		s.exportMove(progress, move)
 	case s.Root.Time >= progress.ExpiryTime-(PhaseTimeout-settlingTimeout).Microseconds():
-		s.decideMove(progress, fmt.Sprintf("group %d has commits or requests with effects in progress in the shards %v", s.Group, progress.Move.Shards))
+		s.decideMove(progress, fmt.Sprintf("group %d has commits, requests with effects, or answers that wait for disk space in the shards %v", s.Group, progress.Move.Shards))
 	default:
 		progress.RetryTime = s.Root.Time + settlingInterval.Microseconds()
 		s.requestEntry(progress.RetryTime)

@@ -20,9 +20,10 @@ const (
 // ParticipationCopy is what one transaction holds or waits for in this group.
 type ParticipationCopy struct {
 	// Time is the time of the last entry.
-	Time             int64
-	PrepareTimestamp int64
-	Holds            []HoldCopy
+	Time              int64
+	PrepareTimestamp  int64
+	Holds             []HoldCopy
+	HasDeferredAnswer bool
 }
 
 // HoldCopy is a hold with the reasons why it waits.
@@ -44,7 +45,7 @@ type HoldCopy struct {
 // CopyParticipation returns a transaction's holds in this group, which may be none.
 func (s *State) CopyParticipation(transaction core.TransactionReference) ParticipationCopy {
 	p := s.holds.PeekParticipation(core.NewReference(transaction.Home, transaction.Number))
-	copied := ParticipationCopy{Time: s.Root.Time, PrepareTimestamp: p.PrepareTimestamp}
+	copied := ParticipationCopy{Time: s.Root.Time, PrepareTimestamp: p.PrepareTimestamp, HasDeferredAnswer: s.holds.HasDeferredAnswer(p.GetReference())}
 	copied.Holds = make([]HoldCopy, len(p.Holds))
 	grantedCount, waitingCount, messageBudget := 0, 0, maxCopiedMessages
 	for i, h := range p.Holds {
