@@ -639,3 +639,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [One failed group stopped every writer of an `UnlockedMap` key](failed-group-stops-unlocked-writes.md)
 - [A replaced move reported success](replaced-move-reported-success.md)
 - [An answer that waited for disk space blocked a resize, and nothing said so](deferred-answer-blocks-a-resize.md)
+- [Paid contracts never committed once the state had 1.5 times its limit](last-steps-above-the-limit.md)

@@ -9,4 +9,4 @@ Messages with several consumers had always been counted while they were held.
 
 **Fix.** The size and the count of the buffer leave out a message that is held and not listed. It still counts towards the state.
 
-**Test.** `TestHeldMessagesAreNotBuffered` in the engine. The script that found it passes on real processes.
+**Test.** `TestHeldMessagesAreNotBuffered` in the engine. `TestContractsThatFillTheStateCanSendAndStartChildren` checks the size of the buffer on real processes.

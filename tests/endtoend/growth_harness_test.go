@@ -24,6 +24,7 @@ type growthJob struct {
 	ChildCount             int
 	Fetches, Stores        bool
 	Child                  *growthJob
+	Padding                []byte
 	TTL                    time.Duration
 }
 

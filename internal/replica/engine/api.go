@@ -98,6 +98,9 @@ func MeasureGrowth(shardMap *keyspace.ShardMap, home int, encoded []byte) Growth
 	return progress.MeasureGrowth(shardMap, home, encoded)
 }
 
+// HasFetch is [progress.HasFetch].
+func HasFetch(record []byte) bool { return progress.HasFetch(record) }
+
 // MeasureReceivedBytes is [progress.MeasureReceivedBytes].
 func MeasureReceivedBytes(record []byte) int { return progress.MeasureReceivedBytes(record) }
 

@@ -107,10 +107,12 @@ type CapacityQuery struct {
 	// The size of the channels' messages that the transaction has received in its present stage.
 	ReceivedBytes uint32 `protobuf:"varint,5,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// The number and the size of the starts, less what the commit of their parent frees.
-	StartCount    uint32 `protobuf:"varint,6,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
-	StartBytes    uint32 `protobuf:"varint,7,opt,name=start_bytes,json=startBytes,proto3" json:"start_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartCount uint32 `protobuf:"varint,6,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	StartBytes uint32 `protobuf:"varint,7,opt,name=start_bytes,json=startBytes,proto3" json:"start_bytes,omitempty"`
+	// Set for the last step of a transaction with a record. It replaces disk_margin_percent within the allowance for such steps.
+	LastStepMarginPercent *int32 `protobuf:"zigzag32,8,opt,name=last_step_margin_percent,json=lastStepMarginPercent,proto3,oneof" json:"last_step_margin_percent,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CapacityQuery) Reset() {
@@ -188,6 +190,13 @@ func (x *CapacityQuery) GetStartCount() uint32 {
 func (x *CapacityQuery) GetStartBytes() uint32 {
 	if x != nil {
 		return x.StartBytes
+	}
+	return 0
+}
+
+func (x *CapacityQuery) GetLastStepMarginPercent() int32 {
+	if x != nil && x.LastStepMarginPercent != nil {
+		return *x.LastStepMarginPercent
 	}
 	return 0
 }
@@ -321,7 +330,7 @@ const file_reprise_peer_v1_capacity_proto_rawDesc = "" +
 	"\v_free_bytesB\x12\n" +
 	"\x10_free_disk_bytesB\x0f\n" +
 	"\r_answer_bytesB\x11\n" +
-	"\x0f_refuses_shards\"\xb9\x02\n" +
+	"\x0f_refuses_shards\"\x94\x03\n" +
 	"\rCapacityQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x13disk_margin_percent\x18\x02 \x01(\x11H\x00R\x11diskMarginPercent\x88\x01\x01\x12=\n" +
@@ -331,8 +340,10 @@ const file_reprise_peer_v1_capacity_proto_rawDesc = "" +
 	"\vstart_count\x18\x06 \x01(\rR\n" +
 	"startCount\x12\x1f\n" +
 	"\vstart_bytes\x18\a \x01(\rR\n" +
-	"startBytesB\x16\n" +
-	"\x14_disk_margin_percent\"9\n" +
+	"startBytes\x12<\n" +
+	"\x18last_step_margin_percent\x18\b \x01(\x11H\x01R\x15lastStepMarginPercent\x88\x01\x01B\x16\n" +
+	"\x14_disk_margin_percentB\x1b\n" +
+	"\x19_last_step_margin_percent\"9\n" +
 	"\rCapacityReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\"z\n" +

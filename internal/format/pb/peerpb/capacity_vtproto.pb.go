@@ -110,6 +110,11 @@ func (m *CapacityQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastStepMarginPercent != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(*m.LastStepMarginPercent)<<1)^uint32((*m.LastStepMarginPercent>>31))))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.StartBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartBytes))
 		i--
@@ -338,6 +343,9 @@ func (m *CapacityQuery) SizeVT() (n int) {
 	}
 	if m.StartBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartBytes))
+	}
+	if m.LastStepMarginPercent != nil {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.LastStepMarginPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -750,6 +758,27 @@ func (m *CapacityQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStepMarginPercent", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.LastStepMarginPercent = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1344,6 +1373,27 @@ func (m *CapacityQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStepMarginPercent", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.LastStepMarginPercent = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

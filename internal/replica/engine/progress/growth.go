@@ -78,3 +78,13 @@ func MeasureReceivedBytes(record []byte) (byteCount int) {
 	}
 	return byteCount
 }
+
+// HasFetch reports whether an encoded programpb.Record has the answer to a fetch.
+func HasFetch(record []byte) bool {
+	for reader := wire.NewReader(record); reader.Next(); {
+		if DecodeChoice(&reader).Kind == OperationFetch {
+			return true
+		}
+	}
+	return false
+}

@@ -192,6 +192,18 @@ func getDiskMarginPercent(task *programpb.Task, growth *engine.Growth, isHome bo
 	return nil
 }
 
+// getLastStepMarginPercent returns nil unless the step ends a transaction that has waited in the state. One that has fetched may
+// have paid, and so may refuse a cancellation. The reserve is meant for its end.
+func getLastStepMarginPercent(task *programpb.Task, growth *engine.Growth, isHome bool) *int32 {
+	switch {
+	case !growth.HasCompletion || growth.HasContinuation || len(task.Record) == 0:
+		return nil
+	case engine.HasFetch(task.Record):
+		return new(int32(smallStepMarginPercent))
+	}
+	return getDiskMarginPercent(task, growth, isHome)
+}
+
 func newCapacityQuery(task *programpb.Task, growth *engine.Growth, addition *engine.Addition) *peerpb.CapacityQuery {
 	freedCount, freedBytes := 0, len(task.Record)
 	if !growth.HasContinuation {
@@ -201,9 +213,10 @@ func newCapacityQuery(task *programpb.Task, growth *engine.Growth, addition *eng
 	if len(addition.Messages) > 0 {
 		receivedBytes = engine.MeasureReceivedBytes(task.Record)
 	}
+	isHome := addition == &growth.Additions[0]
 	return &peerpb.CapacityQuery{
-		DiskMarginPercent: getDiskMarginPercent(task, growth, addition == &growth.Additions[0]),
-		Messages:          addition.Messages, MessageSizes: addition.MessageSizes,
+		DiskMarginPercent: getDiskMarginPercent(task, growth, isHome), LastStepMarginPercent: getLastStepMarginPercent(task, growth, isHome),
+		Messages: addition.Messages, MessageSizes: addition.MessageSizes,
 		ReceivedBytes: uint32(receivedBytes),
 		StartCount:    uint32(max(0, addition.StartCount-freedCount)), StartBytes: uint32(max(0, addition.StartBytes-freedBytes)),
 	}

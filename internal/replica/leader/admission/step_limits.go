@@ -19,6 +19,10 @@ import (
 //   - A parent's end frees its row, and its children may be what lets other transactions end.
 //   - A receiver's commit removes its message from the buffer.
 //   - A message with a waiter is admitted, so a pipeline advances from its last stage, however full the buffer is.
+//
+// No higher limit suffices for the bytes of the state and of the disks, which messages, wake-ups and replies can raise beyond it. The
+// transactions that hold those bytes would then wait for each other. So their last steps also have an allowance per window, which
+// no size of the state limits. The reserve of the disks and the number of open transactions still bound what those add.
 
 const (
 	// The limits for the starts of programs, and for the messages of receivers, are this percentage of those for clients.
@@ -27,6 +31,9 @@ const (
 	receiverSenderDivisor = 2
 	// maxAwaitedBytes is how much one key gets per window for having a waiter, since concurrent steps all find the same one.
 	maxAwaitedBytes = 256 << 10
+	// lastStepAllowanceBytes applies to two windows, and a step takes at least minLastStepBytes of it.
+	lastStepAllowanceBytes = 2 << 20
+	minLastStepBytes       = 32 << 10
 	// minItemBytes is the least that a step, a message or a start counts against the free bytes.
 	minItemBytes = 64
 	// All groups together add at most 1/unaskedDivisor of a group's free bytes per two windows without asking it.
@@ -47,6 +54,7 @@ const (
 	grantedStartCount grantKind = iota
 	grantedStartBytes
 	grantedMessageBytes
+	grantedLastStepBytes
 	grantedSourceBytes  // By sender, and channel or topic.
 	grantedAwaitedBytes // By address.
 	grantedOutboxBytes  // By subscribed group.
@@ -91,13 +99,18 @@ func (m *LoadMeter) listProgramStartGauges(usage engine.Usage) [3]gauge {
 
 // checkCapacity returns the refusal of query, or nil, and then counts it. usages is parallel to query.Messages.
 func (m *LoadMeter) checkCapacity(query *peerpb.CapacityQuery, usages []messageUsage) *request.Error {
-	if query.DiskMarginPercent != nil {
-		if err := m.checkDisk(int(*query.DiskMarginPercent), 0, request.ScopeWrite); err != nil {
-			return err
-		}
+	countErr, bytesErr := m.checkProgramStarts(query)
+	bytesErr = cmp.Or(m.checkDiskMargin(query.DiskMarginPercent), bytesErr)
+	allowance := grantKey{kind: grantedLastStepBytes}
+	usesAllowance := bytesErr != nil && query.LastStepMarginPercent != nil && m.grants.getAmount(allowance) < lastStepAllowanceBytes
+	if usesAllowance {
+		bytesErr = m.checkDiskMargin(query.LastStepMarginPercent)
 	}
-	if err := cmp.Or(m.checkProgramStarts(query), m.checkProgramMessages(query, usages)); err != nil {
+	if err := cmp.Or(bytesErr, countErr, m.checkProgramMessages(query, usages)); err != nil {
 		return err
+	}
+	if usesAllowance {
+		m.grants.addAmount(allowance, max(minLastStepBytes, int(query.StartBytes)))
 	}
 	m.grants.addAmount(grantKey{kind: grantedStartCount}, int(query.StartCount))
 	m.grants.addAmount(grantKey{kind: grantedStartBytes}, int(query.StartBytes))
@@ -124,21 +137,29 @@ func getMessageGrantKeys(query *peerpb.CapacityQuery, index int) (awaited, sourc
 		grantKey{grantedSourceBytes, xxh3.HashStringSeed(content.Sender, xxh3.Hash(keyspace.TrimKey(content.Address)))}
 }
 
-func (m *LoadMeter) checkProgramStarts(query *peerpb.CapacityQuery) (err *request.Error) {
-	if query.StartCount+query.StartBytes == 0 {
+// checkDiskMargin admits any step if marginPercent is nil.
+func (m *LoadMeter) checkDiskMargin(marginPercent *int32) *request.Error {
+	if marginPercent == nil {
 		return nil
+	}
+	return m.checkDisk(int(*marginPercent), 0, request.ScopeWrite)
+}
+
+func (m *LoadMeter) checkProgramStarts(query *peerpb.CapacityQuery) (countErr, bytesErr *request.Error) {
+	if query.StartCount+query.StartBytes == 0 {
+		return nil, nil
 	}
 	gauges, earlier := m.listProgramStartGauges(m.State.Usage), m.listProgramStartGauges(m.samples[0].usage)
 	for i, kind := range [len(gauges)]grantKind{grantedStartCount, grantedStartBytes, grantedStartBytes} {
 		gauges[i].value = max(gauges[i].value, earlier[i].value+m.grants.getAmount(grantKey{kind: kind}))
 	}
 	if query.StartCount > 0 {
-		err = m.checkGauges(1, gauges[0])
+		countErr = m.checkGauges(1, gauges[0])
 	}
 	if query.StartBytes > 0 {
-		err = cmp.Or(err, m.checkGauges(1, gauges[1:]...))
+		bytesErr = m.checkGauges(1, gauges[1:]...)
 	}
-	return err
+	return countErr, bytesErr
 }
 
 // checkProgramMessages clears hasMatchingWaiter in the usages that exceed maxAwaitedBytes.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
@@ -77,5 +78,41 @@ func TestFullBufferOnASmallDiskRefusesNoStart(t *testing.T) {
 	usage := engine.Usage{MessageCount: 1, MessageBytes: byteCount, MessageDiskBytes: byteCount, RecordBytes: byteCount, DiskBytes: byteCount}
 	if status := measureMemoryLoad(limits, usage, 0); status.message == nil || status.start != nil {
 		t.Errorf("a message has the refusal %v and a start %v, expected only the first", status.message, status.start)
+	}
+}
+
+func TestSomeLastStepsPassTheLimitsOfTheBytes(t *testing.T) {
+	const diskBytes, expectedCount = 1 << 30, lastStepAllowanceBytes / minLastStepBytes
+	limits := NewMemoryLimits(256 << 20).AddDisk(diskBytes).SetTransactionCount(100)
+	fullState := engine.Usage{RecordBytes: 2 * limits.stateDiskBytes, DiskBytes: 2 * limits.stateDiskBytes}
+	parent := engine.Growth{HasCompletion: true, Additions: []engine.Addition{{ByteCount: 2000, StartCount: 1, StartBytes: 2000}}}
+	stage := parent
+	stage.HasContinuation = true
+	waited := engine.AppendChoice(nil, &programpb.Choice{Kind: programpb.OperationKind_OPERATION_KIND_SELECT})
+	paid := engine.AppendChoice(waited, &programpb.Choice{Kind: programpb.OperationKind_OPERATION_KIND_FETCH})
+	for name, test := range map[string]struct {
+		usage                             engine.Usage
+		growth                            engine.Growth
+		record                            []byte
+		spareMarginPercent, expectedCount int
+	}{
+		"full state":                    {fullState, parent, waited, 200, expectedCount},
+		"full state, first step":        {fullState, parent, nil, 200, 0},
+		"full state, next stage":        {fullState, stage, waited, 200, 0},
+		"at the reserve":                {engine.Usage{}, parent, waited, 0, 0},
+		"at the reserve, after a fetch": {engine.Usage{}, parent, paid, 0, expectedCount},
+		"deep in the reserve":           {engine.Usage{}, parent, paid, -60, 0},
+	} {
+		meter, space := newIdleMeter(limits, test.usage, 0), &peerpb.DiskSpace{SizeBytes: diskBytes}
+		space.AvailableBytes = int64(scaleDiskMargin(space, test.spareMarginPercent) - GetSpareDiskBytes(space, test.usage))
+		meter.SetDiskSpace(space)
+		meter.HandleTick(0)
+		query, count := newCapacityQuery(&programpb.Task{Record: test.record}, &test.growth, &test.growth.Additions[0]), 0
+		for count <= expectedCount && meter.checkCapacity(query, nil) == nil {
+			count++
+		}
+		if count != test.expectedCount {
+			t.Errorf("%s: %d steps are admitted, expected %d", name, count, test.expectedCount)
+		}
 	}
 }

@@ -26,6 +26,7 @@ type job struct {
 	ChildCount             int
 	Fetches, Stores        bool
 	Child                  *job
+	Padding                []byte
 	TTL                    time.Duration
 }
 

@@ -1,0 +1,12 @@
+# Paid contracts never committed once the state had 1.5 times its limit
+
+**Found by** an independent test, by a model.
+
+**Symptom.** Contracts received large documents, paid, and then started children. Their last steps waited for capacity until their deadlines.
+
+**Cause.** The starts of programs wait at 1.5 times the limits of the state. Messages to waiters can take the state beyond that, and only the commits of their receivers lower it again.
+
+**Fix.** The last step of a transaction that has waited may pass the limits of the state's bytes, within an allowance of up to 64 steps per second. After a fetch, it may also use half a margin of the disks' reserve.
+The allowance does not apply to a step that calls `Continue`, to the number of open transactions, or to the message buffer.
+
+**Test.** `TestSomeLastStepsPassTheLimitsOfTheBytes`, and `TestContractsThatFillTheStateCanSendAndStartChildren` on real processes.

@@ -1,0 +1,38 @@
+package endtoend
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// The messages take the state beyond the limit for the starts of programs, and only the commits of their receivers can lower it.
+// Each receiver holds its message, and starts more bytes than its input and record have.
+func TestContractsThatFillTheStateCanSendAndStartChildren(t *testing.T) {
+	t.Parallel()
+	const memoryBytes, contractCount, provenCount, paddingBytes = 128 << 20, 500, 20, 30_000
+	h := startGrowthCluster(t, localcluster.Config{
+		Environment: []string{fmt.Sprint("GOMEMLIMIT=", memoryBytes)}, Settings: topology.Settings{StateCacheBytes: memoryBytes},
+	})
+	contracts := h.startContracts(contractCount, growthJob{ChildCount: 3, Child: &growthJob{Padding: make([]byte, paddingBytes)}, Report: "receipts"})
+	var documents, proofs []client.Message
+	for index, contract := range contracts {
+		documents = append(documents, client.Message{ID: "document", Name: "documents", Key: []string{contract.ID}, Payload: make([]byte, 56_000)})
+		if index < provenCount {
+			proofs = append(proofs, newDocument("proof", "documents", contract.ID, 1))
+		}
+	}
+	h.programs.sendAll(documents...)
+	h.waitUntil("the state has 1.5 times its limit", func() bool { return h.getGauge(0, "reprise_state_bytes") > memoryBytes*3/8+(2<<20) })
+	if byteCount := h.getGauge(0, "reprise_buffered_message_bytes"); byteCount > 1<<20 {
+		t.Errorf("the buffer has %d bytes, although all messages are held", byteCount)
+	}
+
+	h.programs.sendAll(proofs...)
+	for _, outcome := range h.programs.waitForAll(contracts[:provenCount]...) {
+		h.programs.requireCode(outcome, "")
+	}
+}
