@@ -17,6 +17,8 @@ A second independent test passed the first check with a nested job, a number wit
 
 **What remains.** Worker protocol 1 reports no readings, so that proof holds for it. A number with `omitempty` is absent from a reading, so `null` for it stays 0, and a missing slice or map equals a missing pointer.
 
+**The promise check** still took the first release's executable for one with `AllowAbort`, so `TestUpgradeCheck` failed in CI on each lost reply that its operator had resolved. The checker now permits the operator for that executable only, and after the upgrade reports an abort without the operator as a violation.
+
 **Cost.** A program that handles `ErrOutcomeUnknown` itself now waits for `reprise tx resolve --unknown`. Each reply with effects, or with `null`, costs such a deployment one replay. That was not measured.
 
 **Tests.** `TestEarlierSDKIsHeldAfterAPayment` and `TestEarlierSDKTakesNoJobOrNullAsAPrice`, with the real SDKs on real processes, and `TestDefaultDeadlineOfAnEarlierSDKAbortsOnlyWithoutAPayment`.

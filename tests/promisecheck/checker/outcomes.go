@@ -37,8 +37,8 @@ func (x *index) isAbortJustified(t *transaction) bool {
 		// A leader can also change without an injected fault, so the history cannot show more.
 		mayBeUnknown := input.Endpoint == schema.AtMostOnceFeed || t.hasRejectedRequest() || t.mayHaveFetchTimeout()
 		if strings.Contains(t.outcome.Error, "an operator") {
-			mayBeUnknown = mayBeUnknown && input.ForbidsAbort || input.Behavior.HasInvalidSignature()
-		} else if input.ForbidsAbort && input.FetchTimeoutMillis == 0 {
+			mayBeUnknown = mayBeUnknown && (input.ForbidsAbort || x.mayFetchWithEarlierSDK(t)) || input.Behavior.HasInvalidSignature()
+		} else if (input.ForbidsAbort || !precedesUpgrade && x.endsWithEarlierSDK(t)) && input.FetchTimeoutMillis == 0 {
 			return false // The request has to wait for the operator.
 		}
 		return mayBeUnknown && len(t.getFetches(schema.ConfirmFeed)) == 0
@@ -58,6 +58,22 @@ func (x *index) isAbortJustified(t *transaction) bool {
 	default:
 		return t.getCode() != "" && t.getCode() == input.ExpectedCode
 	}
+}
+
+// endsWithEarlierSDK reports whether t ended on the deployment from before an upgrade. That executable cannot call
+// AllowAbort, so the present release leaves its lost replies to the operator.
+func (x *index) endsWithEarlierSDK(t *transaction) bool {
+	activations := x.getCommands(record.Activate)
+	return x.upgraded > 0 && len(activations) > 0 && t.final != nil && t.final.Audit != nil &&
+		t.final.Audit.Deployment == activations[0].Subject
+}
+
+// mayFetchWithEarlierSDK reports whether t can have sent its request on the deployment from before an upgrade: it ended
+// there, or it can have started there and resumed before the end of the first migration.
+func (x *index) mayFetchWithEarlierSDK(t *transaction) bool {
+	activations, migrations := x.getCommands(record.Activate), x.getCommands(record.Migrate)
+	return x.endsWithEarlierSDK(t) || x.upgraded > 0 && len(activations) > 1 && len(migrations) > 0 &&
+		t.starts.getEarliestEffect() <= activations[1].Ended && t.getEarliestResumption() <= migrations[0].Ended
 }
 
 // mayLackFunds reports whether the payer's final balance is too low for every transaction of the run to
