@@ -109,7 +109,8 @@ type CapacityQuery struct {
 	// The number and the size of the starts, less what the commit of their parent frees.
 	StartCount uint32 `protobuf:"varint,6,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	StartBytes uint32 `protobuf:"varint,7,opt,name=start_bytes,json=startBytes,proto3" json:"start_bytes,omitempty"`
-	// Set for the last step of a transaction with a record. It replaces disk_margin_percent within the allowance for such steps.
+	// Set for the last step of a transaction with a record, or of a stage with a fetch.
+	// It replaces disk_margin_percent within the allowance for such steps.
 	LastStepMarginPercent *int32 `protobuf:"zigzag32,8,opt,name=last_step_margin_percent,json=lastStepMarginPercent,proto3,oneof" json:"last_step_margin_percent,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache

@@ -50,7 +50,8 @@
 //   - At the reserve of the disks, a step waits if it has over 1 KiB without an error, a start, a follow-up or a next stage. One
 //     of that size with any of those waits one margin earlier. Any other step that names another group at its reserve, or does not end
 //     its program, waits half a margin later. A client's start needs its margin in each group that its first step names.
-//   - Up to 64 last steps per second pass the limits of the state's bytes. After a fetch, they also use half a margin of the reserve.
+//   - Up to 64 last steps per second pass the limits of the state's bytes. After a fetch, they also use half a margin of the reserve,
+//     and so does the last step of a stage.
 //
 // Fetches, and the answers above 256 bytes that any group has for this one, slow down as the reserve nears, and wait at it. Within two
 // margins of it, no shard moves to the group.

@@ -192,14 +192,14 @@ func getDiskMarginPercent(task *programpb.Task, growth *engine.Growth, isHome bo
 	return nil
 }
 
-// getLastStepMarginPercent returns nil unless the step ends a transaction that has waited in the state. One that has fetched may
-// have paid, and so may refuse a cancellation. The reserve is meant for its end.
+// getLastStepMarginPercent returns nil unless the step ends a transaction that has waited in the state, or a stage that has fetched.
+// That stage may have paid, and so may refuse a cancellation. A loop of such stages is bounded, since fetches wait at the reserve.
 func getLastStepMarginPercent(task *programpb.Task, growth *engine.Growth, isHome bool) *int32 {
 	switch {
+	case growth.HasCompletion && engine.HasFetch(task.Record):
+		return new(int32(smallStepMarginPercent))
 	case !growth.HasCompletion || growth.HasContinuation || len(task.Record) == 0:
 		return nil
-	case engine.HasFetch(task.Record):
-		return new(int32(smallStepMarginPercent))
 	}
 	return getDiskMarginPercent(task, growth, isHome)
 }

@@ -96,12 +96,14 @@ func TestSomeLastStepsPassTheLimitsOfTheBytes(t *testing.T) {
 		record                            []byte
 		spareMarginPercent, expectedCount int
 	}{
-		"full state":                    {fullState, parent, waited, 200, expectedCount},
-		"full state, first step":        {fullState, parent, nil, 200, 0},
-		"full state, next stage":        {fullState, stage, waited, 200, 0},
-		"at the reserve":                {engine.Usage{}, parent, waited, 0, 0},
-		"at the reserve, after a fetch": {engine.Usage{}, parent, paid, 0, expectedCount},
-		"deep in the reserve":           {engine.Usage{}, parent, paid, -60, 0},
+		"full state":                         {fullState, parent, waited, 200, expectedCount},
+		"full state, first step":             {fullState, parent, nil, 200, 0},
+		"full state, next stage":             {fullState, stage, waited, 200, 0},
+		"full state, stage with a fetch":     {fullState, stage, paid, 200, expectedCount},
+		"at the reserve, stage with a fetch": {engine.Usage{}, stage, paid, 0, expectedCount},
+		"at the reserve":                     {engine.Usage{}, parent, waited, 0, 0},
+		"at the reserve, after a fetch":      {engine.Usage{}, parent, paid, 0, expectedCount},
+		"deep in the reserve":                {engine.Usage{}, parent, paid, -60, 0},
 	} {
 		meter, space := newIdleMeter(limits, test.usage, 0), &peerpb.DiskSpace{SizeBytes: diskBytes}
 		space.AvailableBytes = int64(scaleDiskMargin(space, test.spareMarginPercent) - GetSpareDiskBytes(space, test.usage))
