@@ -25,16 +25,19 @@ Log segments have at most 1/64 of the file system.
 
 - The first version ignored the rows in memory. The next snapshot wrote them, which used up the margin that was meant for small messages.
 - It paused wake-ups only once the reserve was reached. Twelve entries with 4 MiB of answers each were in flight by then, and a node used 102 MB of 64 MiB.
-- It then paced the allowance of the backlog by the free space. An independent test, by a model, found four holes, all from growth that another group causes:
+- It then paced the allowance of the backlog by the free space. An independent test, by a model, found five holes, all from growth that another group causes:
 
   | Hole | Fix |
   |---|---|
   | The answers of another group filled the home's disks: 12,000 reads of one value of 60 kB. | Each group announces how many bytes of answers may be in flight to it. Every entry carries these limits (`Entry.group_limits`), and `Apply` defers the excess, as it does for a full outbox. |
   | A paused backlog also stopped lock grants, searches and deletions. | Those limits replace the pause. A grant takes effect at once, and only its delivery waits. |
   | Small last steps were exempt in every group, so other groups could write without bound. | Only the home exempts them. Operations count as well as effects, and a client's start is refused for any group that its first step names. |
+  | The copies of publications filled a subscriber's disks. | The owner refuses a publication once its outbox exceeds the room that a subscriber has announced. |
   | A drain copied history into its target until that had no leader. | The source begins no move, and pauses the copy, while the target is within two margins of its reserve. |
 
 - With a small limit, an idle owner delivered one outbox of answers per second, because only its heartbeat logged an acknowledgment. It now proposes an entry for that.
+- A request was measured once, so one batch of documents could take the whole margin of a small disk. Each write now counts, at six times its size.
+- Rows in memory counted once before a snapshot had dumped them, and three times afterwards. The reserve then grew by itself, and refused the small messages for good.
 - A job with large stages ran down to the reserve, and so stopped the proofs of all contracts. It now stops where starts do.
 - A buffer could have 1 GiB on any disk, so on a small one it refused all starts before any sender. It now has at most a quarter of the state's limit on disk.
 - With the state counted once, 4,000 simultaneous deadlines needed 1.2 times its size, and two nodes ran out of space for a moment.

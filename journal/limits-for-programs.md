@@ -22,7 +22,8 @@ Beyond that, the home group asks the owner for each step.
 A program that frees space gets higher limits; `go doc ./internal/replica/leader/admission` has them. Follow-ups need none, since each replaces its parent.
 A publication stays in the buffer for its TTL, so a waiter no longer exempts a topic that has its share of a buffer at 1.5 times the limit.
 
-Returned messages can lift a buffer above every limit, so the messages of other senders stop no step that frees more than it adds.
+Returned messages can lift a buffer above every limit, so other channels stop no step that frees more than it adds. At first, other senders did not either: an independent test, by a model,
+then filled a buffer to five times its limit with forwarders that each named another sender. Large messages of receivers now have the share of their channel.
 [Held messages](held-messages-counted-as-buffered.md) do not count (`TestHeldDocumentsDoNotCountAsBuffered`).
 
 **Cost.** A step below 512 bytes is not decoded while no group is at a limit. At a limit, a step with effects in that group takes one more round trip, and

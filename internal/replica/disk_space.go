@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
@@ -25,15 +26,23 @@ func (r *Replica) SetDiskSpace(sizeBytes, availableBytes int64) {
 }
 
 // estimateSnapshotBytes returns peerpb.DiskSpace.SnapshotBytes. A compaction can rewrite all counters and maps while the snapshot
-// links their previous files, and a lagging replica downloads them beside its own.
-func (r *Replica) estimateSnapshotBytes() int64 {
+// links their previous files, and a lagging replica downloads them beside its own. Two dumps of the memory coexist for a moment.
+func (r *Replica) estimateSnapshotBytes() (byteCount int64) {
 	manifest, _ := r.consensus.GetLatestSnapshot()
-	usage := r.getUsage()
-	unwrittenBytes := usage.RecordBytes - usage.DiskBytes
-	if r.machine.data != nil {
-		unwrittenBytes += 2 * r.machine.data.GetUnwrittenBytes()
+	var dumpBytes int64
+	for _, file := range snapshot.RemoveSegments(manifest).Files {
+		if strings.HasPrefix(file.Path, checkpointDirectoryName+"/") {
+			byteCount += file.Size
+		} else {
+			dumpBytes += file.Size
+		}
 	}
-	return int64(unwrittenBytes) + snapshot.GetTotalBytes(snapshot.RemoveSegments(manifest))
+	if r.machine.data != nil {
+		byteCount += 2 * int64(r.machine.data.GetUnwrittenBytes())
+	}
+	usage := r.getUsage()
+	memoryBytes := int64(usage.RecordBytes - usage.DiskBytes)
+	return byteCount + max(memoryBytes, 2*memoryBytes-dumpBytes)
 }
 
 func (r *Replica) getUsage() engine.Usage {

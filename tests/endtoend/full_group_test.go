@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -108,4 +109,30 @@ func TestShardMovesOnlyToAGroupWithFreeDisks(t *testing.T) {
 	})
 	removeFiles()
 	waitForPlacement("the shard has moved", func() bool { return placement.MovedShardCount == 1 })
+}
+
+func TestPublicationsForASubscriberWithFullDisksAreRefused(t *testing.T) {
+	t.Parallel()
+	h := startTwoSmallGroups(t)
+	key := h.findName("prices", 1)
+	h.programs.startAll(newJob(h.findName("subscriber", 0), growthJob{Subscribe: slices.Repeat([]string{key}, 1000)}))
+	removeFiles := h.fillDisks()
+	publicationCount := 0
+	publish := func(ctx context.Context) error {
+		publicationCount++
+		publication := newDocument(fmt.Sprint("price-", publicationCount), "notices", key, largeDocumentBytes)
+		publication.TTL = time.Millisecond
+		_, err := h.client.Publish(ctx, publication)
+		return err
+	}
+	h.waitUntil("a publication is refused", func() bool {
+		if publicationCount*largeDocumentBytes >= smallDiskBytes/8 {
+			t.Fatalf("group 1 has accepted %d publications", publicationCount)
+		}
+		ctx, cancel := context.WithTimeout(h.ctx, time.Second)
+		defer cancel()
+		return strings.Contains(fmt.Sprint(publish(ctx)), "group 0 subscribes to the key")
+	})
+	removeFiles()
+	h.requireNoError(publish(h.ctx))
 }

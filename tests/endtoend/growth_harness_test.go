@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,17 +29,18 @@ type growthJob struct {
 	TTL                    time.Duration
 }
 
-type growthHarness struct{ orderingHarness }
+type growthHarness struct {
+	orderingHarness
+	// diskBytes is the size that requireFreeDisks assumes.
+	diskBytes int64
+}
 
 func startGrowthCluster(t *testing.T, config localcluster.Config) growthHarness {
 	t.Helper()
 	c := startProgramCluster(t, buildGrowthProgram(t), config)
-	h := &harness{T: t, cluster: c.nodes, client: c.client}
-	var cancel func()
-	h.ctx, cancel = context.WithTimeout(c.ctx, 50*time.Second)
-	c.ctx = h.ctx
-	t.Cleanup(cancel)
-	return growthHarness{orderingHarness{inspectionHarness: inspectionHarness{h, c}}}
+	h := newHarness(t)
+	h.cluster, h.client, c.ctx = c.nodes, c.client, h.ctx
+	return growthHarness{orderingHarness{inspectionHarness: inspectionHarness{h, c}}, smallDiskBytes}
 }
 
 func newJob(id string, job growthJob) client.StartRequest {
@@ -72,10 +74,15 @@ func (h growthHarness) waitForLimit(id, text string, checkBound func()) {
 	checkBound()
 }
 
-// isRefused sends message, which the client repeats for a second.
-func (h growthHarness) isRefused(message client.Message) bool {
+// isRefused reports whether the group refuses one of messages, which the client repeats for a second.
+func (h growthHarness) isRefused(messages ...client.Message) bool {
 	ctx, cancel := context.WithTimeout(h.ctx, time.Second)
 	defer cancel()
-	_, err := h.client.Send(ctx, message)
-	return errors.Is(err, client.ErrOverloaded)
+	results := make([]error, len(messages))
+	var senders sync.WaitGroup
+	for index, message := range messages {
+		senders.Go(func() { _, results[index] = h.client.Send(ctx, message) })
+	}
+	senders.Wait()
+	return errors.Is(errors.Join(results...), client.ErrOverloaded)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,8 +27,8 @@ func startSmallDiskCluster(t *testing.T, endpoints map[string]topology.Endpoint)
 func (h growthHarness) requireFreeDisks() {
 	h.Helper()
 	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
-		if byteCount := diskusage.MeasureDirectory(h.cluster.GetPaths(id).DataDirectory); byteCount >= smallDiskBytes {
-			h.Fatalf("node %v uses %d bytes, and its disk has %d", id, byteCount, smallDiskBytes)
+		if byteCount := diskusage.MeasureDirectory(h.cluster.GetPaths(id).DataDirectory); byteCount >= h.diskBytes {
+			h.Fatalf("node %v uses %d bytes, and its disk has %d", id, byteCount, h.diskBytes)
 		}
 	}
 }
@@ -45,9 +46,20 @@ func (h growthHarness) startContracts(count int, job growthJob) (contracts []cli
 
 func TestMessagesToWaitersLeaveAReserveOnDisk(t *testing.T) {
 	t.Parallel()
-	h := startSmallDiskCluster(t, nil)
-	contracts := h.startContracts(smallDiskBytes/largeDocumentBytes, growthJob{})
-	for index := 0; !h.isRefused(newDocument("document", "documents", contracts[index].ID, largeDocumentBytes)); index++ {
+	// The margin for small messages must exceed the rows that stay in memory, and the variation of the log.
+	const diskBytes = 2 * smallDiskBytes
+	h := startGrowthCluster(t, localcluster.Config{NodeArguments: []string{fmt.Sprint("--inject-disk-bytes=", diskBytes)}})
+	h.diskBytes = diskBytes
+	contracts := h.startContracts(diskBytes/largeDocumentBytes, growthJob{})
+	var documents []client.Message
+	for _, contract := range contracts {
+		documents = append(documents, newDocument("document", "documents", contract.ID, largeDocumentBytes))
+	}
+	h.programs.sendAll(documents[0])
+	for batch := range slices.Chunk(documents, 16) {
+		if h.isRefused(batch...) {
+			break
+		}
 		h.requireFreeDisks()
 	}
 	h.changeGroup(0, h.cluster.Kill)
@@ -91,16 +103,26 @@ func TestHistoryOfAJobLeavesAReserveOnDisk(t *testing.T) {
 	t.Parallel()
 	h := startSmallDiskCluster(t, nil)
 	contract := h.startContracts(1, growthJob{})[0]
-	h.programs.startAll(newJob("job", growthJob{ByteCount: largeDocumentBytes, RepeatCount: 1 << 20}))
+	// Several jobs share their log rounds.
+	var jobs []client.StartRequest
+	for index := range 8 {
+		jobs = append(jobs, newJob(fmt.Sprint("job-", index), growthJob{ByteCount: largeDocumentBytes, RepeatCount: 1 << 20}))
+	}
+	h.programs.startAll(jobs...)
 	// A stage has its document once in the log and twice in the history, so the nodes must shorten the log to get this far.
 	const minStageCount = smallDiskBytes / 4 / largeDocumentBytes
-	for ; h.getStage("job") < minStageCount; time.Sleep(50 * time.Millisecond) {
+	h.waitUntil("the jobs have filled the history", func() bool {
 		h.requireFreeDisks()
-	}
-	h.waitForLimit("job", "its disks have", h.requireFreeDisks)
+		stageCount := 0
+		for _, job := range jobs {
+			stageCount += h.getStage(job.ID) - 1
+		}
+		return stageCount >= minStageCount
+	})
+	h.waitForLimit(jobs[0].ID, "its disks have", h.requireFreeDisks)
 	h.programs.sendAll(newDocument("first", "documents", contract.ID, 1), newDocument("second", "documents", contract.ID, 1))
 	h.requireOutcome(contract.ID, "")
-	_, err := h.client.Terminate(h.ctx, "job")
+	_, err := h.client.Terminate(h.ctx, jobs[0].ID)
 	h.requireNoError(err)
 }
 

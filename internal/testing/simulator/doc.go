@@ -26,6 +26,7 @@
 // Seeds from FirstMoveSeed on add up to two groups, keep moving the shards that are in use, and sometimes remove a group.
 // Their clients send one request in ten by a wrong shard map. Seeds from FirstStageSeed on, and from FirstMoveSeed plus
 // that, add scripts with stages and patches, and payments from an inherited reservation after messages with a recipient.
+// Seeds from FirstDiskSpaceSeed on also bring groups to the reserve of their disks.
 //
 // Actions. Freight contracts with early, repeated and wrong proofs, cancellations, deadlines, other terms under the same
 // ID and insufficient funds; arrivals that wake up to 640 contracts; messages with several consumers and TTLs; reads;

@@ -59,6 +59,9 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 		if seed >= FirstMoveSeed {
 			c.startMoves(duration)
 		}
+		if seed >= FirstDiskSpaceSeed {
+			c.varyDiskSpace(duration)
+		}
 		if isUnlockedWriteSeed(seed) {
 			scheduleUnlockedWrites(c, duration)
 		}

@@ -136,3 +136,14 @@ func BenchmarkSchedule(b *testing.B) {
 		simulator.RunSchedule(seed, nil)
 	}
 }
+
+func TestSchedulesAtTheDiskReserve(t *testing.T) {
+	seedCount := uint64(20)
+	if testing.Short() || isRaceEnabled {
+		seedCount = 2
+	}
+	simulator.RunSchedules(simulator.FirstDiskSpaceSeed, seedCount, runtime.GOMAXPROCS(0), func(seed uint64, result simulator.Result) bool {
+		checkResult(t, seed, result)
+		return true
+	})
+}

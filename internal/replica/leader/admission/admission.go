@@ -136,7 +136,7 @@ func (a *Controller) AdmitRequest(r *Request, done func([]request.WriteResult)) 
 	refusals := a.updateRefusals()
 	for i := range r.writes {
 		w := &r.writes[i]
-		if limits := &refusals.limits; limits.start == nil && limits.maxStartCount > 0 && a.starts.Len() >= limits.maxStartCount {
+		if refusals.limits.isOutdated(a.GetBacklog()) {
 			refusals = a.updateRefusals()
 		}
 		w.refusal, w.overload = refusals.checkWrite(w.source), &refusals.limits

@@ -21,6 +21,8 @@ const (
 	stateReservePercent = 150
 	// diskBytesPerLogByte counts the log, a row, and the row's part of the reserve.
 	diskBytesPerLogByte = 3
+	// diskBytesPerWriteByte covers a message, which has a row of its own and a copy in its receiver's.
+	diskBytesPerWriteByte = 2 * diskBytesPerLogByte
 )
 
 // GetDiskMargin returns zero if space is nil, which stands for an unknown file system.

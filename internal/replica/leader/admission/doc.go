@@ -35,7 +35,7 @@
 //     1/16 of the limit buffered; for a key with a subscriber, from 1.5 times the limit, and then also with a waiter if the topic has 1/16.
 //     At twice the limit, those of every sender.
 //   - Outbox to a group: max_outbox_bytes; Starts whose first step names that group. At eight times the limit, the publications
-//     to which it subscribes.
+//     to which it subscribes. Its disks refuse those as they do its own messages.
 //   - Unanswered writes; uncommitted entries; unwritten history and data: 32 MiB; 16 MiB; 64 MiB; Starts, and at twice the
 //     limit all writes.
 //   - Age of the oldest uncommitted entry: 1 s; The same.
@@ -44,8 +44,8 @@
 // refused for its first step, and any other step waits:
 //
 //   - Messages and publications wait where a client's would be refused, with a share for each sender on each channel or topic.
-//     A transaction that has received a channel's message has 1.5 times the limit, and a share of half the limit. Only that
-//     share stops one that sends less than it has received.
+//     A transaction that has received a channel's message has 1.5 times the limit, and a share of half the limit. If it
+//     sends over 1 KiB, that is the share of all senders. Other channels do not stop one that sends less than it has received.
 //   - Starts wait at 1.5 times the limits of the state, if they add more than the parent's commit frees.
 //   - At the reserve of the disks, a step waits if it has over 1 KiB without an error, a start, a follow-up or a next stage. One
 //     of that size with any of those waits one margin earlier. Any other step that names another group at its reserve, or does not end

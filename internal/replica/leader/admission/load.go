@@ -38,13 +38,18 @@ type OverloadStatus struct {
 	largeMessage, smallMessage *request.Error
 	// maxStartCount, if positive, is the number of unfinished starts at which the limit of open transactions is reached.
 	maxStartCount int
+	// maxUnfinishedBytes is the size of the unfinished writes at which the disks refuse large ones.
+	maxUnfinishedBytes int
 	// messageWithoutWaiter applies to a sender that has maxSenderBytes buffered, and subscribedPublication replaces it
 	// for a subscribed key. message applies to all senders. None applies to a channel's message that matches a waiter.
 	messageWithoutWaiter, subscribedPublication, message *request.Error
 	maxSenderBytes                                       int
 	// publications is nil, or holds for each group the refusal of a publication to which it subscribes.
-	publications []*request.Error
+	publications []subscriberRefusal
 }
+
+// subscriberRefusal applies to all publications, or to those above maxSmallBytes.
+type subscriberRefusal struct{ all, large *request.Error }
 
 // messageUsage is what the state knows about the receivers and the sender of a message.
 type messageUsage struct {
@@ -52,6 +57,7 @@ type messageUsage struct {
 	subscribedGroups  []int
 	// sourceBytes covers all senders on the message's channel or topic.
 	senderBytes, sourceBytes int
+	isLarge                  bool
 }
 
 // readMessageUsage runs on the state stage.
@@ -59,7 +65,14 @@ func readMessageUsage(state *engine.State, content *enginepb.MessageContent) mes
 	return messageUsage{
 		hasMatchingWaiter: state.HasMatchingWaiter(content), subscribedGroups: state.ListSubscribedGroups(content.Address),
 		senderBytes: state.GetBufferedBytes(content.Sender), sourceBytes: state.GetSourceBytes(content.Address),
+		isLarge: content.SizeVT() > maxSmallBytes,
 	}
+}
+
+// isOutdated reports whether the writes of backlog have reached a limit since o was measured.
+func (o *OverloadStatus) isOutdated(backlog Backlog) bool {
+	return o.start == nil && o.maxStartCount > 0 && backlog.startCount >= o.maxStartCount ||
+		o.largeMessage == nil && o.maxUnfinishedBytes > 0 && backlog.byteCount > o.maxUnfinishedBytes
 }
 
 // needsMessageUsage reports whether checkMessage can return an error.
@@ -69,8 +82,11 @@ func (o *OverloadStatus) needsMessageUsage() bool {
 
 func (o *OverloadStatus) checkMessage(usage messageUsage) *request.Error {
 	for _, group := range usage.subscribedGroups {
-		if o.publications != nil && o.publications[group] != nil {
-			return o.publications[group]
+		if group >= len(o.publications) {
+			continue
+		}
+		if refusal := o.publications[group]; refusal.all != nil || usage.isLarge && refusal.large != nil {
+			return cmp.Or(refusal.all, refusal.large)
 		}
 	}
 	switch {
@@ -113,6 +129,8 @@ type LoadMeter struct {
 	LoadConfig
 	// diskSpace is nil if it is unknown.
 	diskSpace *peerpb.DiskSpace
+	// destinations is that of the StepGate, which renews it at each tick.
+	destinations []destination
 	// samples are from the beginnings of the previous window and the present one, which lasts until windowEndTime.
 	samples       [2]loadSample
 	windowEndTime time.Duration
@@ -152,7 +170,7 @@ func (m *LoadMeter) getSpareDiskBytes(unloggedBytes int) int {
 	}
 	earlier := &m.samples[0]
 	return GetSpareDiskBytes(m.diskSpace, m.State.Usage) - max(0, m.State.Usage.RecordBytes-earlier.usage.RecordBytes) -
-		m.GetStoreBacklog() - diskBytesPerLogByte*(m.Proposals.GetTotalBytes()-earlier.loggedBytes+unloggedBytes)
+		m.GetStoreBacklog() - diskBytesPerLogByte*(m.Proposals.GetTotalBytes()-earlier.loggedBytes) - diskBytesPerWriteByte*unloggedBytes
 }
 
 // GetMaxReplyCount returns how many replies of the largest size fit above the reserve.
@@ -183,7 +201,7 @@ func (m *LoadMeter) MeasureLoad(backlog Backlog) OverloadStatus {
 	status := m.checkMessageBuffer(usage.MessageBytes, m.Memory.getMessageLimit(usage))
 	status.start, status.resumption = m.checkGauges(1, queues...), m.checkGauges(resumptionFactor, queues...)
 	status.maxStartCount = m.Memory.transactionCount - usage.OpenTransactionCount
-	if m.Congestion.GetFreeOutboxBytes(outboxFactor) <= 0 {
+	if m.getFreePublicationBytes() <= 0 {
 		status.publications = m.checkSubscribers(func(int) int { return 0 })
 	}
 	sizes := m.Memory.listStartGauges(usage, backlog.startCount, m.GetFetchCount())
@@ -191,24 +209,13 @@ func (m *LoadMeter) MeasureLoad(backlog Backlog) OverloadStatus {
 		status.start = cmp.Or(m.checkGauges(1, sizes[:]...), m.checkDisk(startMarginPercent, backlog.byteCount, request.ScopeClass),
 			m.checkGauges(1, gauge{"transactions waiting for a verdict", m.GetUndecidedCount(), m.MaxBacklog}))
 	}
+	status.maxUnfinishedBytes = (m.getSpareDiskBytes(0) - scaleDiskMargin(m.diskSpace, startMarginPercent)) / diskBytesPerWriteByte
 	status.smallMessage = m.checkDisk(0, backlog.byteCount, request.ScopeClass)
 	status.largeMessage = cmp.Or(m.checkGauges(resumptionFactor, sizes[1:]...), m.checkDisk(startMarginPercent, backlog.byteCount, request.ScopeWrite))
 	if status.largeMessage != nil {
 		status.largeMessage.Scope = request.ScopeWrite // The client's small messages need no pause.
 	}
 	return status
-}
-
-// checkSubscribers returns OverloadStatus.publications. getAddedBytes counts as a part of each outbox.
-func (m *LoadMeter) checkSubscribers(getAddedBytes func(group int) int) (refusals []*request.Error) {
-	for group := range m.State.Streams {
-		if group == m.Group {
-			refusals = append(refusals, nil)
-		} else {
-			refusals = append(refusals, m.Congestion.CheckOutbox(group, outboxFactor, getAddedBytes(group)))
-		}
-	}
-	return refusals
 }
 
 // checkMessageBuffer returns a status with only the refusals of the buffer.

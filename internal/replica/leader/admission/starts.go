@@ -115,8 +115,14 @@ func (a *Controller) executeFirstStep(w *write) {
 func (a *Controller) checkStep(w *write, task *programpb.Task, step *enginepb.Step) {
 	refusal := a.CheckCongestion(step)
 	if refusal != nil || !w.mayStart() || a.Gate.AdmitsUnchecked(step.Progress) ||
-		a.Gate.CheckStep(task, step.Progress, func(refusal *request.Error) { a.handleCheckedStep(w, task.Record, step, refusal) }) {
+		a.Gate.CheckStep(task, step.Progress, func(refusal *request.Error) {
+			w.isActive = true
+			a.activeCount++
+			a.handleCheckedStep(w, task.Record, step, refusal)
+		}) {
 		a.handleCheckedStep(w, task.Record, step, refusal)
+	} else {
+		a.releaseSlot(w) // The query may wait for a group that has failed.
 	}
 }
 

@@ -98,6 +98,7 @@ func (g *StepGate) IsLimited() bool { return g.isLimited }
 
 // HandleTick measures this group, and runs the timeouts. beginsWindow is the result of LoadMeter.HandleTick.
 func (g *StepGate) HandleTick(now time.Duration, beginsWindow bool) {
+	g.Load.destinations = g.destinations
 	if own := g.Load.measureCapacity(); own != g.getDestination(g.Group).capacity || g.announced == nil {
 		g.destinations[g.Group].capacity = own
 		g.announced = &peerpb.Capacity{

@@ -56,6 +56,7 @@ const (
 	grantedMessageBytes
 	grantedLastStepBytes
 	grantedSourceBytes  // By sender, and channel or topic.
+	grantedChannelBytes // By channel or topic.
 	grantedAwaitedBytes // By address.
 	grantedOutboxBytes  // By subscribed group.
 )
@@ -81,7 +82,7 @@ func (m *LoadMeter) measureCapacity() capacity {
 // getFreeBytes returns how much steps can add before a limit of checkCapacity other than that of the disks may apply.
 func (m *LoadMeter) getFreeBytes() int {
 	usage := m.State.Usage
-	freeBytes := min(m.Memory.getMessageLimit(usage)-usage.MessageBytes, m.Congestion.GetFreeOutboxBytes(outboxFactor))
+	freeBytes := min(m.Memory.getMessageLimit(usage)-usage.MessageBytes, m.getFreePublicationBytes())
 	gauges := m.listProgramStartGauges(usage)
 	for i, scale := range [len(gauges)]int{minItemBytes, 1, 1} {
 		freeBytes = min(freeBytes, min(gauges[i].limit-gauges[i].value, math.MaxInt32)*scale)
@@ -115,13 +116,14 @@ func (m *LoadMeter) checkCapacity(query *peerpb.CapacityQuery, usages []messageU
 	m.grants.addAmount(grantKey{kind: grantedStartCount}, int(query.StartCount))
 	m.grants.addAmount(grantKey{kind: grantedStartBytes}, int(query.StartBytes))
 	for i := range usages {
-		awaited, source := getMessageGrantKeys(query, i)
+		awaited, source, channel := getMessageGrantKeys(query, i)
 		byteCount := int(query.MessageSizes[i])
 		if usages[i].hasMatchingWaiter {
 			m.grants.addAmount(awaited, byteCount)
 		}
 		if !usages[i].hasMatchingWaiter || len(usages[i].subscribedGroups) > 0 {
 			m.grants.addAmount(source, byteCount)
+			m.grants.addAmount(channel, byteCount)
 			m.grants.addAmount(grantKey{kind: grantedMessageBytes}, byteCount)
 		}
 		for _, group := range usages[i].subscribedGroups {
@@ -131,10 +133,11 @@ func (m *LoadMeter) checkCapacity(query *peerpb.CapacityQuery, usages []messageU
 	return nil
 }
 
-func getMessageGrantKeys(query *peerpb.CapacityQuery, index int) (awaited, source grantKey) {
+func getMessageGrantKeys(query *peerpb.CapacityQuery, index int) (awaited, source, channel grantKey) {
 	content := query.Messages[index]
+	nameHash := xxh3.Hash(keyspace.TrimKey(content.Address))
 	return grantKey{grantedAwaitedBytes, xxh3.Hash(content.Address)},
-		grantKey{grantedSourceBytes, xxh3.HashStringSeed(content.Sender, xxh3.Hash(keyspace.TrimKey(content.Address)))}
+		grantKey{grantedSourceBytes, xxh3.HashStringSeed(content.Sender, nameHash)}, grantKey{grantedChannelBytes, nameHash}
 }
 
 // checkDiskMargin admits any step if marginPercent is nil.
@@ -173,22 +176,27 @@ func (m *LoadMeter) checkProgramMessages(query *peerpb.CapacityQuery, usages []m
 	if query.ReceivedBytes > 0 {
 		status = m.checkMessageBuffer(bufferedBytes, limit*programLimitPercent/100)
 		status.subscribedPublication, status.maxSenderBytes = status.messageWithoutWaiter, limit/receiverSenderDivisor
-		var sentBytes uint32
-		for _, size := range query.MessageSizes {
-			sentBytes += size
-		}
-		if sentBytes <= query.ReceivedBytes {
-			status.message = nil // Only its own share stops a step that frees more than it adds.
-		}
 	}
+	var sentBytes uint32
+	for _, size := range query.MessageSizes {
+		sentBytes += size
+	}
+	fullBuffer := status.message
 	status.publications = m.checkSubscribers(func(group int) int { return m.grants.getAmount(grantKey{grantedOutboxBytes, uint64(group)}) })
 	for i := range usages {
-		awaited, source := getMessageGrantKeys(query, i)
+		awaited, source, channel := getMessageGrantKeys(query, i)
 		usages[i].hasMatchingWaiter = usages[i].hasMatchingWaiter && m.grants.getAmount(awaited) < maxAwaitedBytes
 		// Most programs name no sender, so each channel or topic has its own share.
 		usage := usages[i]
 		usage.senderBytes = min(usage.senderBytes, usage.sourceBytes) + m.grants.getAmount(source)
-		usage.sourceBytes = usage.senderBytes
+		channelBytes := usage.sourceBytes + m.grants.getAmount(channel)
+		if query.ReceivedBytes > 0 && sentBytes > maxSmallBytes {
+			usage.senderBytes = channelBytes // Each forwarder may name another sender.
+		}
+		usage.sourceBytes, usage.isLarge, status.message = usage.senderBytes, query.MessageSizes[i] > maxSmallBytes, fullBuffer
+		if sentBytes <= query.ReceivedBytes && channelBytes < status.maxSenderBytes {
+			status.message = nil // Other channels do not stop a step that frees more than it adds.
+		}
 		if err := status.checkMessage(usage); err != nil {
 			return err
 		}

@@ -32,11 +32,12 @@ func TestProgramMessagesWaitByTheirShareOfTheBuffer(t *testing.T) {
 		"another sender":             {limit, messageUsage{sourceBytes: limit}, 0, false},
 		"twice the limit":            {2 * limit, messageUsage{}, 0, true},
 		"waiter":                     {4 * limit, messageUsage{hasMatchingWaiter: true, senderBytes: limit, sourceBytes: limit}, 0, false},
-		"waiter of a heavy topic":    {limit * 3 / 2, messageUsage{true, []int{0}, limit, limit}, 0, true},
-		"waiter of a light topic":    {2 * limit, messageUsage{true, []int{0}, limit, 0}, 0, false},
+		"waiter of a heavy topic":    {limit * 3 / 2, messageUsage{true, []int{0}, limit, limit, false}, 0, true},
+		"waiter of a light topic":    {2 * limit, messageUsage{true, []int{0}, limit, 0, false}, 0, false},
 		"receiver":                   {limit, heavy, 1, false},
 		"receiver, twice the limit":  {2 * limit, messageUsage{senderBytes: limit / 4, sourceBytes: limit / 4}, 1, false},
 		"receiver that frees more":   {9 * limit, messageUsage{}, 100, false},
+		"small named forwarders":     {3 * limit, messageUsage{sourceBytes: limit}, 100, true},
 		"forwarder that fills it":    {limit * 3 / 2, heavy, 100, true},
 		"receiver that fills it":     {limit * 3 / 2, heavy, 1, true},
 		"receiver, thrice the limit": {3 * limit, messageUsage{}, 1, true},
@@ -57,9 +58,10 @@ func TestConcurrentStepsCountAgainstTheLimits(t *testing.T) {
 		usages        []messageUsage
 		expectedCount int
 	}{
-		"messages":   {0, newMessageQuery(1<<20, 0), []messageUsage{{}}, 16},
-		"one waiter": {2 * limits.messageBytes, newMessageQuery(64<<10, 0), []messageUsage{{hasMatchingWaiter: true}}, 4},
-		"starts":     {0, &peerpb.CapacityQuery{StartCount: 10}, nil, 15},
+		"messages":         {0, newMessageQuery(1<<20, 0), []messageUsage{{}}, 16},
+		"one waiter":       {2 * limits.messageBytes, newMessageQuery(64<<10, 0), []messageUsage{{hasMatchingWaiter: true}}, 4},
+		"named forwarders": {limits.messageBytes * 3 / 2, newMessageQuery(1<<20, 2<<20), []messageUsage{{sourceBytes: limits.messageBytes}}, 0},
+		"starts":           {0, &peerpb.CapacityQuery{StartCount: 10}, nil, 15},
 	} {
 		meter, count := newIdleMeter(limits, engine.Usage{MessageBytes: test.bufferedBytes}, 0), 0
 		meter.HandleTick(time.Second)
