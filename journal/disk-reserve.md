@@ -47,6 +47,7 @@ Log segments have at most 1/64 of the file system.
 
 **Cost.** A disk must have the reserve and one more margin free for starts to be admitted. A follower that lags, and the archive, need a snapshot sooner on a disk that is nearly full.
 
-**Limits.** A cancellation stays pending behind a deferred answer, which preceded it. A foreign process can still take the reserve. If the history fills the disks, the group admits starts again only as `retention` passes. If the counters and maps do, it needs larger disks or another group.
+**Limits.** A cancellation stays pending behind a deferred answer, which preceded it (`TestKnownIssueCancellationWaitsForADeferredAnswer`).
+Delivering it would let a mass cancellation copy every message into the history, which is what the reserve cannot hold. A foreign process can still take the reserve. If the history fills the disks, the group admits starts again only as `retention` passes. If the counters and maps do, it needs larger disks or another group.
 
 **Tests.** `TestMessagesToWaitersLeaveAReserveOnDisk`, `TestWakeUpsAndFetchesLeaveAReserveOnDisk`, `TestHistoryOfAJobLeavesAReserveOnDisk`, `TestMapEntriesLeaveRoomForASnapshot`, and those of `full_group_test.go`. They use `--inject-disk-bytes`, because a test may not be allowed to mount a file system.

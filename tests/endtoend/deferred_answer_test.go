@@ -1,10 +1,12 @@
 package endtoend
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
@@ -56,5 +58,27 @@ func TestKnownIssueDeferredAnswerKeepsItsShardOnFullDisks(t *testing.T) {
 	if placement.MovedShardCount == 0 {
 		violation = fmt.Errorf("the shard stays on the full disks: %s", placement.LastFailure)
 	}
+	testkit.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueCancellationWaitsForADeferredAnswer(t *testing.T) {
+	t.Parallel()
+	h := startTwoSmallGroups(t)
+	id := h.deferAnswer()
+	var violation error
+	h.waitUntil("the cancellation has ended or is durable", func() bool {
+		ctx, cancel := context.WithTimeout(h.ctx, 3*time.Second)
+		defer cancel()
+		if _, err := h.client.Cancel(ctx, id); err == nil {
+			return true
+		}
+		description, err := h.client.DescribeTransaction(h.ctx, id)
+		if err == nil && description.CancellationRequestTimeMicros != 0 && strings.Contains(description.String(), "holds an answer back") {
+			violation = fmt.Errorf("the cancellation of %s waits for %q", id, description.AbortWaits)
+		}
+		return violation != nil
+	})
+	_, err := h.client.Terminate(h.ctx, id)
+	h.requireNoError(err)
 	testkit.ExpectFailure(t, violation)
 }
