@@ -6,7 +6,7 @@
 
 **Cause.** The starts of programs wait at 1.5 times the limits of the state. Messages to waiters can take the state beyond that, and only the commits of their receivers lower it again.
 
-**Fix.** The last step of a transaction that has waited may pass the limits of the state's bytes, within an allowance of up to 64 steps per second. After a fetch, it may also use half a margin of the disks' reserve.
+**Fix.** The last step of a transaction that has waited may pass the limits of the state's bytes, within an allowance of up to 64 steps per second. After a fetch, it may also use a part of the disks' reserve.
 The same holds for a step that calls `Continue` after a fetch, so a loop that fetches and starts children can grow the state until fetches wait at the reserve.
 
 **Open.** The allowance does not apply to the number of open transactions or to the message buffer. Those limits bound memory, and a program that fetches in a loop would pass them without end.

@@ -36,3 +36,33 @@ func TestContractsThatFillTheStateCanSendAndStartChildren(t *testing.T) {
 		h.programs.requireCode(outcome, "")
 	}
 }
+
+// The publication takes the group to the reserve of its disks, which only the end of these contracts lowers.
+func TestSmallMessagesEndContractsAtTheReserve(t *testing.T) {
+	t.Parallel()
+	const provenCount = 5
+	h := startSmallDiskCluster(t, nil)
+	var contracts []client.StartRequest
+	var proofs []client.Message
+	for index := range smallDiskBytes / largeDocumentBytes {
+		id := fmt.Sprint("contract-", index)
+		contracts = append(contracts, newJob(id, growthJob{Subscribe: []string{"tariff"}, Receive: []string{id}}))
+		proofs = append(proofs, newDocument("proof", "documents", id, 400))
+	}
+	h.programs.startAll(contracts[:provenCount]...)
+	h.programs.startAll(contracts[provenCount:]...)
+	_, err := h.client.Publish(h.ctx, newDocument("tariff", "notices", "tariff", largeDocumentBytes))
+	h.requireNoError(err)
+	h.waitUntilStateIsSteady()
+	index := 0
+	h.waitUntil("a message without a waiter is refused", func() bool {
+		index++
+		return h.isRefused(newDocument(fmt.Sprint("unawaited-", index), "documents", "nobody", 400))
+	})
+
+	h.programs.sendAll(proofs[:provenCount]...)
+	for _, outcome := range h.programs.waitForAll(contracts[:provenCount]...) {
+		h.programs.requireCode(outcome, "")
+	}
+	h.requireFreeDisks()
+}

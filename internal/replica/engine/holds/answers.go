@@ -22,6 +22,8 @@ import (
 const (
 	// An answer of up to freeAnswerBytes is covered by its request.
 	freeAnswerBytes = 256
+	// The answer for a channel's message of up to smallMessageBytes needs no room on the disks. Admission has counted it.
+	smallMessageBytes = 2 << 10
 	// While a group has deferred answers, the limit of its new ones is divided by backlogDivisor.
 	backlogDivisor = 64
 	// No deferred answer is added to an outbox of maxAnswerOutboxBytes, and no new one to twice that.
@@ -87,7 +89,7 @@ func (q *answerQueue) storeValue(choice *programpb.Choice) uint64 {
 }
 
 // takeAnswerBytes reports whether this entry can deliver choice to the transaction of p, and then charges its size.
-func (s *State) takeAnswerBytes(p *Participation, choice *programpb.Choice) bool {
+func (s *State) takeAnswerBytes(p *Participation, h *Hold, choice *programpb.Choice) bool {
 	q := &s.answers
 	if q.hasTransaction(p.GetReference()) {
 		return false
@@ -99,7 +101,8 @@ func (s *State) takeAnswerBytes(p *Participation, choice *programpb.Choice) bool
 	if q.byHome.HasKey(uint64(p.Home)) {
 		limit /= backlogDivisor
 	}
-	if s.UsedAnswerBytes+size > limit || s.Root.Streams[p.Home].UnacknowledgedBytes >= 2*maxAnswerOutboxBytes || !s.hasRoom(p.Home, s.UsedAnswerBytes) {
+	hasRoom := s.hasRoom(p.Home, s.UsedAnswerBytes) || (h.Message != 0 && choice.Number == 0 && size <= smallMessageBytes)
+	if s.UsedAnswerBytes+size > limit || s.Root.Streams[p.Home].UnacknowledgedBytes >= 2*maxAnswerOutboxBytes || !hasRoom {
 		return false
 	}
 	s.UsedAnswerBytes += size
@@ -203,7 +206,7 @@ func (s *State) GetDeferredAnswerCount() int { return s.answers.messages.GetCoun
 // AnswerHold passes the choice for a hold to its transaction. sequence is from getAnswerSequence, or zero.
 func (s *State) AnswerHold(p *Participation, h *Hold, choice *programpb.Choice, sequence uint64) {
 	p.Record.Modified, choice.Operation = true, h.ID
-	isDeferred := !s.takeAnswerBytes(p, choice)
+	isDeferred := !s.takeAnswerBytes(p, h, choice)
 	var flags uint32
 	if h.Message != 0 {
 		flags = uint32(tables.EncodeFlag(exchange.TentativeAnswer, h.NeedsConfirmation()) | tables.EncodeFlag(exchange.WithdrawableAnswer, h.IsWithdrawable()))

@@ -19,6 +19,9 @@ const (
 	logMarginPercent, startMarginPercent, smallStepMarginPercent = 200, 100, -50
 	// stateReservePercent covers the history of all open transactions, and the compaction that begins once half have ended.
 	stateReservePercent = 150
+	// A write that lets an open transaction end has endMarginPercent, and may also use the part of the reserve for the compaction.
+	// The state can be that far into the reserve, because rows in the cache take their space only at the next snapshot.
+	endMarginPercent, compactionReservePercent = -60, 50
 	// diskBytesPerLogByte counts the log, a row, and the row's part of the reserve.
 	diskBytesPerLogByte = 3
 	// diskBytesPerWriteByte covers a message, which has a row of its own and a copy in its receiver's.

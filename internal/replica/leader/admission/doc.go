@@ -29,7 +29,7 @@
 //   - Replicated state on disk: 1/6 of the file system, at most 64 GiB; Starts. At twice either limit of the state, messages
 //     above 1 KiB.
 //   - Free space on the disks of a majority: one margin above the reserve of disk_space.go; Starts, and messages above 1 KiB. At
-//     the reserve, all messages.
+//     the reserve, all messages except those for a waiter on a channel, which have endMarginPercent.
 //   - Buffered messages and publications: One per KiB of memory, and 1/32 of the file system up to 12 GiB; at least 1/16
 //     of the memory up to 1 GiB and 1/24 of the file system; Those without a matching waiter in the key's group, if their sender has
 //     1/16 of the limit buffered; for a key with a subscriber, from 1.5 times the limit, and then also with a waiter if the topic has 1/16.
@@ -50,9 +50,9 @@
 //   - At the reserve of the disks, a step waits if it has over 1 KiB without an error, a start, a follow-up or a next stage. One
 //     of that size with any of those waits one margin earlier. Any other step that names another group at its reserve, or does not end
 //     its program, waits half a margin later. A client's start needs its margin in each group that its first step names.
-//   - Up to 64 last steps per second pass the limits of the state's bytes. After a fetch, they also use half a margin of the reserve,
+//   - Up to 64 last steps per second pass the limits of the state's bytes. After a fetch, they also use a part of the reserve,
 //     and so does the last step of a stage.
 //
-// Fetches, and the answers above 256 bytes that any group has for this one, slow down as the reserve nears, and wait at it. Within two
-// margins of it, no shard moves to the group.
+// Fetches, and the answers above 256 bytes (2 KiB for a channel's message) that any group has for this one, slow down as the reserve
+// nears, and wait at it. Within two margins of it, no shard moves to the group.
 package admission

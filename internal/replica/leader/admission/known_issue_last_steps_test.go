@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -33,4 +35,16 @@ func TestKnownIssuePaidTransactionWaitsAtTheLimitsOfMemory(t *testing.T) {
 			testkit.ExpectFailure(t, err)
 		})
 	}
+}
+
+func TestKnownIssueFetchWaitsAtTheReserveOfOpenTransactions(t *testing.T) {
+	usage, space := engine.Usage{RecordBytes: 400 << 20}, &peerpb.DiskSpace{SizeBytes: 1 << 30, AvailableBytes: 600 << 20}
+	meter := newIdleMeter(NewMemoryLimits(0), usage, 0)
+	meter.SetDiskSpace(space)
+	meter.HandleTick(0)
+	var err error
+	if meter.GetMaxReplyCount() == 0 {
+		err = errors.New("no fetch can begin, and only the end of the open transactions lowers the reserve")
+	}
+	testkit.ExpectFailure(t, err)
 }

@@ -36,6 +36,8 @@ type OverloadStatus struct {
 	start, resumption *request.Error
 	// largeMessage and smallMessage apply by maxSmallBytes, also to a message that matches a waiter.
 	largeMessage, smallMessage *request.Error
+	// atReserve applies to publications, and to messages without a waiter.
+	atReserve *request.Error
 	// maxStartCount, if positive, is the number of unfinished starts at which the limit of open transactions is reached.
 	maxStartCount int
 	// maxUnfinishedBytes is the size of the unfinished writes at which the disks refuse large ones.
@@ -77,7 +79,7 @@ func (o *OverloadStatus) isOutdated(backlog Backlog) bool {
 
 // needsMessageUsage reports whether checkMessage can return an error.
 func (o *OverloadStatus) needsMessageUsage() bool {
-	return o.messageWithoutWaiter != nil || o.publications != nil
+	return o.messageWithoutWaiter != nil || o.atReserve != nil || o.publications != nil
 }
 
 func (o *OverloadStatus) checkMessage(usage messageUsage) *request.Error {
@@ -90,6 +92,8 @@ func (o *OverloadStatus) checkMessage(usage messageUsage) *request.Error {
 		}
 	}
 	switch {
+	case o.atReserve != nil && (!usage.hasMatchingWaiter || len(usage.subscribedGroups) > 0):
+		return o.atReserve
 	case usage.hasMatchingWaiter && (len(usage.subscribedGroups) == 0 || usage.sourceBytes < o.maxSenderBytes):
 		return nil // A publication stays in the buffer, so a waiter does not exempt a topic that fills it.
 	case len(usage.subscribedGroups) == 0 && usage.senderBytes >= o.maxSenderBytes:
@@ -181,6 +185,9 @@ func (m *LoadMeter) GetMaxReplyCount() int {
 // checkDisk returns an error unless the disks have marginPercent of a margin above their reserve.
 func (m *LoadMeter) checkDisk(marginPercent, unloggedBytes int, scope request.Scope) *request.Error {
 	missingBytes := scaleDiskMargin(m.diskSpace, marginPercent) - m.getSpareDiskBytes(unloggedBytes)
+	if marginPercent == endMarginPercent && missingBytes > 0 {
+		missingBytes -= m.State.Usage.RecordBytes * compactionReservePercent / 100
+	}
 	if missingBytes <= 0 {
 		return nil
 	}
@@ -210,7 +217,8 @@ func (m *LoadMeter) MeasureLoad(backlog Backlog) OverloadStatus {
 			m.checkGauges(1, gauge{"transactions waiting for a verdict", m.GetUndecidedCount(), m.MaxBacklog}))
 	}
 	status.maxUnfinishedBytes = (m.getSpareDiskBytes(0) - scaleDiskMargin(m.diskSpace, startMarginPercent)) / diskBytesPerWriteByte
-	status.smallMessage = m.checkDisk(0, backlog.byteCount, request.ScopeClass)
+	status.smallMessage = m.checkDisk(endMarginPercent, backlog.byteCount, request.ScopeClass)
+	status.atReserve = m.checkDisk(0, backlog.byteCount, request.ScopeWrite)
 	status.largeMessage = cmp.Or(m.checkGauges(resumptionFactor, sizes[1:]...), m.checkDisk(startMarginPercent, backlog.byteCount, request.ScopeWrite))
 	if status.largeMessage != nil {
 		status.largeMessage.Scope = request.ScopeWrite // The client's small messages need no pause.

@@ -198,6 +198,9 @@ func getDiskMarginPercent(task *programpb.Task, growth *engine.Growth, isHome bo
 func getLastStepMarginPercent(task *programpb.Task, growth *engine.Growth, isHome bool) *int32 {
 	switch {
 	case growth.HasCompletion && engine.HasFetch(task.Record):
+		if isHome {
+			return new(int32(endMarginPercent))
+		}
 		return new(int32(smallStepMarginPercent))
 	case !growth.HasCompletion || growth.HasContinuation || len(task.Record) == 0:
 		return nil

@@ -105,7 +105,7 @@ func TestSomeLastStepsPassTheLimitsOfTheBytes(t *testing.T) {
 		"at the reserve, stage with a fetch": {engine.Usage{}, stage, paid, 0, expectedCount},
 		"at the reserve":                     {engine.Usage{}, parent, waited, 0, 0},
 		"at the reserve, after a fetch":      {engine.Usage{}, parent, paid, 0, expectedCount},
-		"deep in the reserve":                {engine.Usage{}, parent, paid, -60, 0},
+		"deep in the reserve":                {engine.Usage{}, parent, paid, -70, 0},
 	} {
 		meter, space := newIdleMeter(limits, test.usage, 0), &peerpb.DiskSpace{SizeBytes: diskBytes}
 		space.AvailableBytes = int64(scaleDiskMargin(space, test.spareMarginPercent) - GetSpareDiskBytes(space, test.usage))
@@ -117,6 +117,31 @@ func TestSomeLastStepsPassTheLimitsOfTheBytes(t *testing.T) {
 		}
 		if count != test.expectedCount {
 			t.Errorf("%s: %d steps are admitted, expected %d", name, count, test.expectedCount)
+		}
+	}
+}
+
+func TestSmallMessageWithAWaiterUsesAPartOfTheReserve(t *testing.T) {
+	const diskBytes, stateBytes = 1 << 30, 300 << 20
+	usage, waiter := engine.Usage{RecordBytes: stateBytes}, messageUsage{hasMatchingWaiter: true}
+	for name, test := range map[string]struct {
+		spareBytes int
+		usage      messageUsage
+		isRefused  bool
+	}{
+		"waiter":                    {-stateBytes / 2, waiter, false},
+		"no waiter":                 {-1, messageUsage{}, true},
+		"publication":               {-1, messageUsage{hasMatchingWaiter: true, subscribedGroups: []int{0}}, true},
+		"no room for the histories": {-stateBytes, waiter, true},
+	} {
+		meter, space := newIdleMeter(NewMemoryLimits(0), usage, 0), &peerpb.DiskSpace{SizeBytes: diskBytes}
+		space.AvailableBytes = int64(test.spareBytes - GetSpareDiskBytes(space, usage))
+		meter.SetDiskSpace(space)
+		meter.HandleTick(0)
+		status := meter.MeasureLoad(Backlog{})
+		isRefused := status.smallMessage != nil || (status.needsMessageUsage() && status.checkMessage(test.usage) != nil)
+		if isRefused != test.isRefused {
+			t.Errorf("%s: isRefused=%t, expected %t", name, isRefused, test.isRefused)
 		}
 	}
 }
