@@ -66,11 +66,8 @@ func (s *State) ApplyDeadlineChange(change *enginepb.DeadlineChange) {
 	s.recordIntervention(t, annotations.ActionExtend, change.Subject, "")
 	isWithinMargin := t.MissedDeadline == 0 && deadline != 0 && deadline <= t.GetDeadline()
 	if t.MissedDeadline != 0 {
-		// The source of a restore has missed that deadline too, and this change is unknown to it.
-		for _, extension := range t.DeadlineExtensions {
-			if extension.PreviousDeadline == t.MissedDeadline && s.Root.Restoration != nil {
-				extension.WasOverdueAfterRestore = true
-			}
+		if s.Root.Restoration != nil {
+			s.keepMissedDeadline(t)
 		}
 		t.MissedDeadline = 0
 		s.Root.OverdueTransactionCount--
@@ -88,6 +85,18 @@ func (s *State) ApplyDeadlineChange(change *enginepb.DeadlineChange) {
 	}
 	s.catalog.IndexStart(&t.Transaction, 1)
 	s.scheduleReview(t)
+}
+
+// keepMissedDeadline records that the source of a restore has missed the deadline of t too, and knows no later change.
+func (s *State) keepMissedDeadline(t *Transaction) {
+	index := slices.IndexFunc(t.DeadlineExtensions, func(extension *enginepb.DeadlineExtension) bool {
+		return extension.PreviousDeadline == t.MissedDeadline
+	})
+	if index < 0 { // An import has dropped it. Without a sequence, the extension precedes every scan.
+		index, t.DeadlineExtensions = 0, slices.Insert(t.DeadlineExtensions, 0, &enginepb.DeadlineExtension{PreviousDeadline: t.MissedDeadline})
+		s.extensions.updatePosition(tables.Insert, t, t.DeadlineExtensions[0])
+	}
+	t.DeadlineExtensions[index].WasOverdueAfterRestore = true
 }
 
 // extendDefaultDeadline lets a deadline that nobody chose count from the timeout of a wait, if its ordinary or its
