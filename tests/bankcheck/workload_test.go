@@ -121,7 +121,7 @@ func (c *check) runContract(current *contract) (err error) {
 		}
 		_, err := interrupt(ctx, current.id)
 		// A payment has no later stage that an unanswered attempt could abort, so the refusal of a repetition is final.
-		for errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil {
+		for current.interruption == byCancel && errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil {
 			_, err = interrupt(ctx, current.id)
 		}
 		current.interruptionErr = err

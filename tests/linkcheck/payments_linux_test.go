@@ -86,7 +86,7 @@ func (o *outcomeRecorder) runPayment(endpoint string) (payment finishedPayment) 
 		defer cancel()
 		_, err := interrupt(ctx, request.ID)
 		// A payment has no later stage that an unanswered attempt could abort, so the refusal of a repetition is final.
-		for errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil {
+		for payment.permittedCode == abortcode.Cancelled && errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil {
 			_, err = interrupt(ctx, request.ID)
 		}
 		isInterrupted = err == nil
