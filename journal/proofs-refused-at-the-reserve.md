@@ -11,4 +11,6 @@ The part for the history stays free. The answer with such a message needs no roo
 
 **Open.** A fetch still waits at the reserve, also in a transaction that has paid: `TestKnownIssueFetchWaitsAtTheReserveOfOpenTransactions`.
 
+A publication or a message above 1 KiB is still refused there: `TestKnownIssueLastInputIsRefusedAtTheReserve`.
+
 **Test.** `TestSmallMessageWithAWaiterUsesAPartOfTheReserve`, and `TestSmallMessagesEndContractsAtTheReserve` on real processes.
