@@ -15,7 +15,8 @@ history before a snapshot frees its row. It also has a copy of the counters and 
 |---|---|
 | 2 | The node keeps half a margin of log, deletes its spare segments, replaces its snapshot every few seconds, and has the alarm `storage`. No shard moves to the group. |
 | 1 | Starts and messages above 1 KiB are refused. Large steps that start or continue wait. |
-| 0 | All messages are refused. Large answers and fetches wait, and so do [steps](limits-for-programs.md) that are large or cause further work. |
+| 0.5 | Answers above 2 KiB wait. |
+| 0 | All messages are refused. Fetches wait, and so do [steps](limits-for-programs.md) that are large or cause further work. |
 | -0.5 | Only small last steps are left, with cancellations, terminations and deadlines. |
 
 The leader subtracts three times what it has logged in the last second, since no measurement shows that yet. Messages above 1 KiB are also refused at twice the limits of the state.
@@ -38,6 +39,11 @@ Log segments have at most 1/64 of the file system.
 - With a small limit, an idle owner delivered one outbox of answers per second, because only its heartbeat logged an acknowledgment. It now proposes an entry for that.
 - A request was measured once, so one batch of documents could take the whole margin of a small disk. Each write now counts, at six times its size.
 - Rows in memory counted once before a snapshot had dumped them, and three times afterwards. The reserve then grew by itself, and refused the small messages for good.
+- Large answers stopped at the same level as fetches and small messages. In an independent test, by a model, one publication took the room that its 3,800 paid receivers needed to end.
+  They now stop half a margin earlier, and small answers pass them (`TestContractsEndAfterAWakeUpHasFilledTheDisks`).
+- A wake-up still overshot by up to 25 MB of rows. The first guess was lagging followers, so each measurement now names the state that it includes. It recurred on an idle
+  machine: many entries use the limit of one tick. A group's own answers now have a quarter of the limit.
+- A node with damaged data and little space crashed, because it had no log to shorten. The simulator's seeds from 2,000,000,000 on, which vary the free space, found that.
 - A job with large stages ran down to the reserve, and so stopped the proofs of all contracts. It now stops where starts do.
 - A buffer could have 1 GiB on any disk, so on a small one it refused all starts before any sender. It now has at most a quarter of the state's limit on disk.
 - With the state counted once, 4,000 simultaneous deadlines needed 1.2 times its size, and two nodes ran out of space for a moment.

@@ -39,7 +39,7 @@ func (c *Client) RetainLogAfter(index uint64) {
 func (c *Client) LimitLog(maxBytes int64) {
 	c.postToNode(func() {
 		c.node.snapshots.maxLogBytes = maxBytes
-		if maxBytes > 0 {
+		if maxBytes > 0 && c.node.haltReason == "" { // A halted node may have no log.
 			c.node.submitCleanup(c.node.log.RemoveSpareFiles)
 		}
 	})

@@ -14,7 +14,9 @@ import (
 
 // SetDiskSpace records a measurement of the file system of Config.Directory. Without one, the free space limits nothing.
 func (r *Replica) SetDiskSpace(sizeBytes, availableBytes int64) {
-	r.diskSpace = &peerpb.DiskSpace{SizeBytes: sizeBytes, AvailableBytes: availableBytes, SnapshotBytes: r.estimateSnapshotBytes()}
+	r.diskSpace = &peerpb.DiskSpace{
+		SizeBytes: sizeBytes, AvailableBytes: availableBytes, SnapshotBytes: r.estimateSnapshotBytes(), StateBytes: new(int64(r.getUsage().RecordBytes)),
+	}
 	maxLogBytes := 0
 	if r.checkDiskSpace() != nil {
 		maxLogBytes = max(1, admission.GetDiskMargin(r.diskSpace)/2)
@@ -65,8 +67,9 @@ func (r *Replica) getMajorityDiskSpace() *peerpb.DiskSpace {
 			spaces = append(spaces, status.DiskSpace)
 		}
 	}
+	usage := r.getUsage()
 	slices.SortStableFunc(spaces, func(a, b *peerpb.DiskSpace) int {
-		return cmp.Compare(admission.GetSpareDiskBytes(b, engine.Usage{}), admission.GetSpareDiskBytes(a, engine.Usage{}))
+		return cmp.Compare(admission.GetSpareDiskBytes(b, usage), admission.GetSpareDiskBytes(a, usage))
 	})
 	return spaces[min(len(spaces), platform.Majority)-1]
 }

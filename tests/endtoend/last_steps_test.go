@@ -2,10 +2,14 @@ package endtoend
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -56,7 +60,12 @@ func TestSmallMessagesEndContractsAtTheReserve(t *testing.T) {
 	h.waitUntilStateIsSteady()
 	index := 0
 	h.waitUntil("a message without a waiter is refused", func() bool {
+		// The wake-up stops above the reserve, so files take the rest in small steps.
 		index++
+		h.changeGroup(0, func(id platform.NodeID) error {
+			return os.WriteFile(filepath.Join(h.cluster.GetPaths(id).DataDirectory, fmt.Sprint("filler-", index)), make([]byte, 1<<20), 0o600)
+		})
+		time.Sleep(500 * time.Millisecond)
 		return h.isRefused(newDocument(fmt.Sprint("unawaited-", index), "documents", "nobody", 400))
 	})
 

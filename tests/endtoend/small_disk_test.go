@@ -21,7 +21,14 @@ const smallDiskBytes = 64 << 20
 
 func startSmallDiskCluster(t *testing.T, endpoints map[string]topology.Endpoint) growthHarness {
 	t.Helper()
-	return startGrowthCluster(t, localcluster.Config{Endpoints: endpoints, NodeArguments: []string{fmt.Sprint("--inject-disk-bytes=", smallDiskBytes)}})
+	return startClusterWithDisks(t, smallDiskBytes, endpoints)
+}
+
+func startClusterWithDisks(t *testing.T, diskBytes int64, endpoints map[string]topology.Endpoint) growthHarness {
+	t.Helper()
+	h := startGrowthCluster(t, localcluster.Config{Endpoints: endpoints, NodeArguments: []string{fmt.Sprint("--inject-disk-bytes=", diskBytes)}})
+	h.diskBytes = diskBytes
+	return h
 }
 
 func (h growthHarness) requireFreeDisks() {
@@ -48,8 +55,7 @@ func TestMessagesToWaitersLeaveAReserveOnDisk(t *testing.T) {
 	t.Parallel()
 	// The margin for small messages must exceed the rows that stay in memory, and the variation of the log.
 	const diskBytes = 2 * smallDiskBytes
-	h := startGrowthCluster(t, localcluster.Config{NodeArguments: []string{fmt.Sprint("--inject-disk-bytes=", diskBytes)}})
-	h.diskBytes = diskBytes
+	h := startClusterWithDisks(t, diskBytes, nil)
 	contracts := h.startContracts(diskBytes/largeDocumentBytes, growthJob{})
 	var documents []client.Message
 	for _, contract := range contracts {
@@ -158,8 +164,24 @@ func (h growthHarness) waitUntilStateIsSteady() {
 		h.requireNoError(h.ctx.Err())
 		h.requireFreeDisks()
 		previousBytes, stateBytes = stateBytes, h.getGauge(0, "reprise_state_bytes")
-		if stateBytes >= smallDiskBytes {
-			h.Fatalf("the state has %d bytes, and the disks have %d", stateBytes, smallDiskBytes)
+		if int64(stateBytes) >= h.diskBytes {
+			h.Fatalf("the state has %d bytes, and the disks have %d", stateBytes, h.diskBytes)
 		}
 	}
+}
+
+func TestContractsEndAfterAWakeUpHasFilledTheDisks(t *testing.T) {
+	t.Parallel()
+	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `""`) }))
+	t.Cleanup(service.Close)
+	h := startClusterWithDisks(t, 3*smallDiskBytes, map[string]topology.Endpoint{"scans": {URL: service.URL, ReadOnly: new(true)}})
+	h.programs.startAll(newJob("unrelated", growthJob{Subscribe: []string{"go"}, Fetches: true, Receive: []string{"unrelated"}}))
+	h.startContracts(2*smallDiskBytes/largeDocumentBytes, growthJob{Subscribe: []string{"tariff"}})
+	_, err := h.client.Publish(h.ctx, newDocument("tariff", "notices", "tariff", largeDocumentBytes))
+	h.requireNoError(err)
+	h.waitUntilStateIsSteady()
+	_, err = h.client.Publish(h.ctx, newDocument("go", "notices", "go", 400))
+	h.requireNoError(err)
+	h.programs.sendAll(newDocument("proof", "documents", "unrelated", 400))
+	h.requireOutcome("unrelated", "")
 }

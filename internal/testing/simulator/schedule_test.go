@@ -38,7 +38,7 @@ var requiredEvents = []string{
 // regressionSeeds have each failed once. A change to the code changes what a seed does, so command plant also
 // has bugs that undo fixes.
 var regressionSeeds = []uint64{1449, 1623, 1787, 2436, 2673, 2750, 2895, 4148, 7330, 8969, 101215, 128649, 182022, 200565, 203375, 241564, 268481, 322082,
-	501243, 501623, 502943, 503143, 512513, 529309, 703498, 706924, 714884, 714951, 723325, 1500000022}
+	501243, 501623, 502943, 503143, 512513, 529309, 703498, 706924, 714884, 714951, 723325, 1500000022, 2500000112, 2500000186}
 
 func checkResult(t *testing.T, seed uint64, result simulator.Result) {
 	t.Helper()

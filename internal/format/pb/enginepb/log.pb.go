@@ -698,8 +698,10 @@ type GroupLimit struct {
 	AnswerBytes uint64 `protobuf:"varint,2,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`
 	// No move to group begins.
 	RefusesShards bool `protobuf:"varint,3,opt,name=refuses_shards,json=refusesShards,proto3" json:"refuses_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// answer_bytes also applies to answers of up to 2 KiB.
+	LimitsSmallAnswers bool `protobuf:"varint,4,opt,name=limits_small_answers,json=limitsSmallAnswers,proto3" json:"limits_small_answers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupLimit) Reset() {
@@ -749,6 +751,13 @@ func (x *GroupLimit) GetAnswerBytes() uint64 {
 func (x *GroupLimit) GetRefusesShards() bool {
 	if x != nil {
 		return x.RefusesShards
+	}
+	return false
+}
+
+func (x *GroupLimit) GetLimitsSmallAnswers() bool {
+	if x != nil {
+		return x.LimitsSmallAnswers
 	}
 	return false
 }
@@ -2524,12 +2533,13 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x10placement_change\x18\x96\x01 \x01(\v2\".reprise.engine.v1.PlacementChangeR\x0fplacementChange\x12M\n" +
 	"\x10handover_updates\x18\x9e\x01 \x03(\v2!.reprise.engine.v1.HandoverUpdateR\x0fhandoverUpdates\x12\"\n" +
 	"\ffollows_move\x18\x9f\x01 \x01(\bR\vfollowsMove\x12A\n" +
-	"\fgroup_limits\x18\xa0\x01 \x03(\v2\x1d.reprise.engine.v1.GroupLimitR\vgroupLimits\"l\n" +
+	"\fgroup_limits\x18\xa0\x01 \x03(\v2\x1d.reprise.engine.v1.GroupLimitR\vgroupLimits\"\x9e\x01\n" +
 	"\n" +
 	"GroupLimit\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
 	"\fanswer_bytes\x18\x02 \x01(\x04R\vanswerBytes\x12%\n" +
-	"\x0erefuses_shards\x18\x03 \x01(\bR\rrefusesShards\"5\n" +
+	"\x0erefuses_shards\x18\x03 \x01(\bR\rrefusesShards\x120\n" +
+	"\x14limits_small_answers\x18\x04 \x01(\bR\x12limitsSmallAnswers\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xbd\x01\n" +

@@ -680,6 +680,16 @@ func (m *GroupLimit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LimitsSmallAnswers {
+		i--
+		if m.LimitsSmallAnswers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RefusesShards {
 		i--
 		if m.RefusesShards {
@@ -2664,6 +2674,9 @@ func (m *GroupLimit) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnswerBytes))
 	}
 	if m.RefusesShards {
+		n += 2
+	}
+	if m.LimitsSmallAnswers {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5266,6 +5279,26 @@ func (m *GroupLimit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefusesShards = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitsSmallAnswers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LimitsSmallAnswers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11096,6 +11129,26 @@ func (m *GroupLimit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RefusesShards = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitsSmallAnswers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LimitsSmallAnswers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,10 +31,11 @@ type Capacity struct {
 	FreeBytes     *int64 `protobuf:"zigzag64,1,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
 	FreeDiskBytes *int64 `protobuf:"zigzag64,2,opt,name=free_disk_bytes,json=freeDiskBytes,proto3,oneof" json:"free_disk_bytes,omitempty"`
 	// These are the fields of reprise.engine.v1.GroupLimit.
-	AnswerBytes   *uint64 `protobuf:"varint,3,opt,name=answer_bytes,json=answerBytes,proto3,oneof" json:"answer_bytes,omitempty"`
-	RefusesShards *bool   `protobuf:"varint,4,opt,name=refuses_shards,json=refusesShards,proto3,oneof" json:"refuses_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AnswerBytes        *uint64 `protobuf:"varint,3,opt,name=answer_bytes,json=answerBytes,proto3,oneof" json:"answer_bytes,omitempty"`
+	RefusesShards      *bool   `protobuf:"varint,4,opt,name=refuses_shards,json=refusesShards,proto3,oneof" json:"refuses_shards,omitempty"`
+	LimitsSmallAnswers *bool   `protobuf:"varint,5,opt,name=limits_small_answers,json=limitsSmallAnswers,proto3,oneof" json:"limits_small_answers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Capacity) Reset() {
@@ -91,6 +92,13 @@ func (x *Capacity) GetAnswerBytes() uint64 {
 func (x *Capacity) GetRefusesShards() bool {
 	if x != nil && x.RefusesShards != nil {
 		return *x.RefusesShards
+	}
+	return false
+}
+
+func (x *Capacity) GetLimitsSmallAnswers() bool {
+	if x != nil && x.LimitsSmallAnswers != nil {
+		return *x.LimitsSmallAnswers
 	}
 	return false
 }
@@ -262,6 +270,8 @@ type DiskSpace struct {
 	AvailableBytes int64                  `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	// What the next snapshot writes from memory, and a second copy of the counters and maps.
 	SnapshotBytes int64 `protobuf:"varint,3,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	// The size of the state that the measurement includes.
+	StateBytes    *int64 `protobuf:"varint,4,opt,name=state_bytes,json=stateBytes,proto3,oneof" json:"state_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,21 +327,30 @@ func (x *DiskSpace) GetSnapshotBytes() int64 {
 	return 0
 }
 
+func (x *DiskSpace) GetStateBytes() int64 {
+	if x != nil && x.StateBytes != nil {
+		return *x.StateBytes
+	}
+	return 0
+}
+
 var File_reprise_peer_v1_capacity_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_capacity_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/peer/v1/capacity.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xf6\x01\n" +
+	"\x1ereprise/peer/v1/capacity.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xc6\x02\n" +
 	"\bCapacity\x12\"\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x12H\x00R\tfreeBytes\x88\x01\x01\x12+\n" +
 	"\x0ffree_disk_bytes\x18\x02 \x01(\x12H\x01R\rfreeDiskBytes\x88\x01\x01\x12&\n" +
 	"\fanswer_bytes\x18\x03 \x01(\x04H\x02R\vanswerBytes\x88\x01\x01\x12*\n" +
-	"\x0erefuses_shards\x18\x04 \x01(\bH\x03R\rrefusesShards\x88\x01\x01B\r\n" +
+	"\x0erefuses_shards\x18\x04 \x01(\bH\x03R\rrefusesShards\x88\x01\x01\x125\n" +
+	"\x14limits_small_answers\x18\x05 \x01(\bH\x04R\x12limitsSmallAnswers\x88\x01\x01B\r\n" +
 	"\v_free_bytesB\x12\n" +
 	"\x10_free_disk_bytesB\x0f\n" +
 	"\r_answer_bytesB\x11\n" +
-	"\x0f_refuses_shards\"\x94\x03\n" +
+	"\x0f_refuses_shardsB\x17\n" +
+	"\x15_limits_small_answers\"\x94\x03\n" +
 	"\rCapacityQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x13disk_margin_percent\x18\x02 \x01(\x11H\x00R\x11diskMarginPercent\x88\x01\x01\x12=\n" +
@@ -347,12 +366,15 @@ const file_reprise_peer_v1_capacity_proto_rawDesc = "" +
 	"\x19_last_step_margin_percent\"9\n" +
 	"\rCapacityReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"z\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xb0\x01\n" +
 	"\tDiskSpace\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x03R\x0eavailableBytes\x12%\n" +
-	"\x0esnapshot_bytes\x18\x03 \x01(\x03R\rsnapshotBytesB=Z;github.com/gendry-freight/reprise/internal/format/pb/peerpbb\x06proto3"
+	"\x0esnapshot_bytes\x18\x03 \x01(\x03R\rsnapshotBytes\x12$\n" +
+	"\vstate_bytes\x18\x04 \x01(\x03H\x00R\n" +
+	"stateBytes\x88\x01\x01B\x0e\n" +
+	"\f_state_bytesB=Z;github.com/gendry-freight/reprise/internal/format/pb/peerpbb\x06proto3"
 
 var (
 	file_reprise_peer_v1_capacity_proto_rawDescOnce sync.Once
@@ -390,6 +412,7 @@ func file_reprise_peer_v1_capacity_proto_init() {
 	}
 	file_reprise_peer_v1_capacity_proto_msgTypes[0].OneofWrappers = []any{}
 	file_reprise_peer_v1_capacity_proto_msgTypes[1].OneofWrappers = []any{}
+	file_reprise_peer_v1_capacity_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -8,15 +8,15 @@ import (
 
 // GroupLimit has the fields of enginepb.GroupLimit.
 type GroupLimit struct {
-	group, AnswerBytes int
-	RefusesShards      bool
+	group, AnswerBytes                int
+	RefusesShards, LimitsSmallAnswers bool
 }
 
 // SetGroupLimits precedes the commands of each entry.
 func (s *Shared) SetGroupLimits(limits []*enginepb.GroupLimit) {
 	s.groupLimits = s.groupLimits[:0]
 	for _, limit := range limits {
-		s.groupLimits = append(s.groupLimits, GroupLimit{int(limit.Group), int(min(limit.AnswerBytes, math.MaxInt)), limit.RefusesShards})
+		s.groupLimits = append(s.groupLimits, GroupLimit{int(limit.Group), int(min(limit.AnswerBytes, math.MaxInt)), limit.RefusesShards, limit.LimitsSmallAnswers})
 	}
 }
 

@@ -2,6 +2,7 @@ package holds
 
 import (
 	"bytes"
+	"math"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -22,8 +23,8 @@ import (
 const (
 	// An answer of up to freeAnswerBytes is covered by its request.
 	freeAnswerBytes = 256
-	// The answer for a channel's message of up to smallMessageBytes needs no room on the disks. Admission has counted it.
-	smallMessageBytes = 2 << 10
+	// maxSmallAnswerBytes covers a message that admission counts as small. On a channel, it never needs room on the disks.
+	maxSmallAnswerBytes = 2 << 10
 	// While a group has deferred answers, the limit of its new ones is divided by backlogDivisor.
 	backlogDivisor = 64
 	// No deferred answer is added to an outbox of maxAnswerOutboxBytes, and no new one to twice that.
@@ -98,10 +99,14 @@ func (s *State) takeAnswerBytes(p *Participation, h *Hold, choice *programpb.Cho
 	if size <= freeAnswerBytes {
 		return true
 	}
-	if q.byHome.HasKey(uint64(p.Home)) {
+	// A small answer must not queue behind large ones that wait for the disks, since it may end a transaction and free its row.
+	groupLimit := s.GetGroupLimit(p.Home)
+	isExempt := size <= maxSmallAnswerBytes && groupLimit.AnswerBytes != math.MaxInt &&
+		(!groupLimit.LimitsSmallAnswers || h.Message != 0 && choice.Number == 0)
+	if q.byHome.HasKey(uint64(p.Home)) && !isExempt {
 		limit /= backlogDivisor
 	}
-	hasRoom := s.hasRoom(p.Home, s.UsedAnswerBytes) || (h.Message != 0 && choice.Number == 0 && size <= smallMessageBytes)
+	hasRoom := isExempt || s.hasRoom(p.Home, s.UsedAnswerBytes)
 	if s.UsedAnswerBytes+size > limit || s.Root.Streams[p.Home].UnacknowledgedBytes >= 2*maxAnswerOutboxBytes || !hasRoom {
 		return false
 	}

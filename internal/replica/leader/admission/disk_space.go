@@ -17,6 +17,8 @@ const (
 	// With less above the reserve than these percentages of a margin, a node shortens its log and its group gets no shard, starts and large messages are
 	// refused, and small steps wait.
 	logMarginPercent, startMarginPercent, smallStepMarginPercent = 200, 100, -50
+	// Large answers stop earlier than the fetches, steps and small messages that their transactions need in order to end.
+	answerMarginPercent = 50
 	// stateReservePercent covers the history of all open transactions, and the compaction that begins once half have ended.
 	stateReservePercent = 150
 	// A write that lets an open transaction end has endMarginPercent, and may also use the part of the reserve for the compaction.
@@ -39,7 +41,12 @@ func scaleDiskMargin(space *peerpb.DiskSpace, percent int) int {
 
 // GetSpareDiskBytes returns the available bytes above the reserve.
 func GetSpareDiskBytes(space *peerpb.DiskSpace, usage engine.Usage) int {
-	return int(space.GetAvailableBytes()-space.GetSnapshotBytes()) - GetDiskMargin(space) - usage.RecordBytes*stateReservePercent/100
+	spareBytes := int(space.GetAvailableBytes()-space.GetSnapshotBytes()) - GetDiskMargin(space) - usage.RecordBytes*stateReservePercent/100
+	if space != nil && space.StateBytes != nil {
+		// A node that lags, or whose measurement does, has yet to store the rows that the state has gained.
+		spareBytes -= max(0, usage.RecordBytes-int(*space.StateBytes))
+	}
+	return spareBytes
 }
 
 // CheckDiskSpace returns the cause of an alarm if the node with space should shorten its log.

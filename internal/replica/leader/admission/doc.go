@@ -35,7 +35,7 @@
 //     1/16 of the limit buffered; for a key with a subscriber, from 1.5 times the limit, and then also with a waiter if the topic has 1/16.
 //     At twice the limit, those of every sender.
 //   - Outbox to a group: max_outbox_bytes; Starts whose first step names that group. At eight times the limit, the publications
-//     to which it subscribes. Its disks refuse those as they do its own messages.
+//     to which it subscribes. Its disks refuse large ones one margin above their reserve, and all at half a margin.
 //   - Unanswered writes; uncommitted entries; unwritten history and data: 32 MiB; 16 MiB; 64 MiB; Starts, and at twice the
 //     limit all writes.
 //   - Age of the oldest uncommitted entry: 1 s; The same.
@@ -53,6 +53,7 @@
 //   - Up to 64 last steps per second pass the limits of the state's bytes. After a fetch, they also use a part of the reserve,
 //     and so does the last step of a stage.
 //
-// Fetches, and the answers above 256 bytes (2 KiB for a channel's message) that any group has for this one, slow down as the reserve
-// nears, and wait at it. Within two margins of it, no shard moves to the group.
+// Fetches slow down as the reserve nears, and wait at it. The answers that any group has for this one wait half a margin above it,
+// and those from 256 bytes to 2 KiB half a margin below, unless they are a channel's message. Within two margins of it, no
+// shard moves to the group.
 package admission

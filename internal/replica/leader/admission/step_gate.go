@@ -21,6 +21,8 @@ import (
 const (
 	// minMeasuredStepBytes is the size below which a step is not decoded while every group has free bytes.
 	minMeasuredStepBytes = 512
+	// localAnswerDivisor covers the entries between two ticks, since no outbox paces the answers within a group.
+	localAnswerDivisor   = 4
 	capacityQueryTimeout = 3 * time.Second
 )
 
@@ -71,7 +73,7 @@ func NewStepGate(config StepGateConfig) *StepGate {
 
 func (g *StepGate) getDestination(group int) *destination {
 	for len(g.destinations) <= group {
-		g.destinations = append(g.destinations, destination{capacity: capacity{math.MaxInt, math.MaxInt, unlimitedAnswerBytes, false}})
+		g.destinations = append(g.destinations, destination{capacity: capacity{math.MaxInt, math.MaxInt, unlimitedAnswerBytes, false, false}})
 	}
 	return &g.destinations[group]
 }
@@ -83,7 +85,13 @@ func (g *StepGate) GetCapacity() *peerpb.Capacity { return g.announced }
 func (g *StepGate) ListGroupLimits() (limits []*enginepb.GroupLimit) {
 	for group, d := range g.destinations {
 		if d.hasGroupLimit() && !g.State.ShardMap.IsRemoved(group) {
-			limits = append(limits, &enginepb.GroupLimit{Group: uint32(group), AnswerBytes: uint64(d.answerBytes), RefusesShards: d.refusesShards})
+			if group == g.Group {
+				d.answerBytes = (d.answerBytes + localAnswerDivisor - 1) / localAnswerDivisor
+			}
+			limits = append(limits, &enginepb.GroupLimit{
+				Group: uint32(group), AnswerBytes: uint64(d.answerBytes), RefusesShards: d.refusesShards,
+				LimitsSmallAnswers: d.limitsSmallAnswers,
+			})
 		}
 	}
 	return limits
@@ -103,7 +111,7 @@ func (g *StepGate) HandleTick(now time.Duration, beginsWindow bool) {
 		g.destinations[g.Group].capacity = own
 		g.announced = &peerpb.Capacity{
 			FreeBytes: new(int64(own.freeBytes)), FreeDiskBytes: new(int64(own.freeDiskBytes)),
-			AnswerBytes: new(uint64(own.answerBytes)), RefusesShards: new(own.refusesShards),
+			AnswerBytes: new(uint64(own.answerBytes)), RefusesShards: new(own.refusesShards), LimitsSmallAnswers: new(own.limitsSmallAnswers),
 		}
 	}
 	if beginsWindow {
@@ -260,7 +268,7 @@ func (g *StepGate) answerQuery(query *peerpb.CapacityQuery, done func(*request.E
 func (g *StepGate) ReceiveFrame(group int, frame *peerpb.Frame) {
 	if c := frame.Capacity; c != nil {
 		*g.getDestination(group) = destination{
-			capacity: capacity{int(c.GetFreeBytes()), int(c.GetFreeDiskBytes()), int(c.GetAnswerBytes()), c.GetRefusesShards()},
+			capacity: capacity{int(c.GetFreeBytes()), int(c.GetFreeDiskBytes()), int(c.GetAnswerBytes()), c.GetRefusesShards(), c.GetLimitsSmallAnswers()},
 		}
 	}
 	for _, reply := range frame.CapacityReplies {

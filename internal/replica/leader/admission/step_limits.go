@@ -64,7 +64,7 @@ const (
 // capacity has the fields of peerpb.Capacity.
 type capacity struct {
 	freeBytes, freeDiskBytes, answerBytes int
-	refusesShards                         bool
+	refusesShards, limitsSmallAnswers     bool
 }
 
 // measureCapacity returns the share of each group.
@@ -74,8 +74,9 @@ func (m *LoadMeter) measureCapacity() capacity {
 	return capacity{
 		freeBytes: min(m.getFreeBytes(), freeDiskBytes) / (unaskedDivisor * groupCount), freeDiskBytes: freeDiskBytes / (unaskedDivisor * groupCount),
 		// Each group can have that much in its outbox, and this one in each unapplied entry.
-		answerBytes:   min(max(0, spareBytes)/diskBytesPerLogByte/(groupCount+proposals.MaxUnappliedEntries), unlimitedAnswerBytes),
-		refusesShards: spareBytes < scaleDiskMargin(m.diskSpace, logMarginPercent),
+		answerBytes:        min(max(0, spareBytes-scaleDiskMargin(m.diskSpace, answerMarginPercent))/diskBytesPerLogByte/(groupCount+proposals.MaxUnappliedEntries), unlimitedAnswerBytes),
+		refusesShards:      spareBytes < scaleDiskMargin(m.diskSpace, logMarginPercent),
+		limitsSmallAnswers: spareBytes < scaleDiskMargin(m.diskSpace, smallStepMarginPercent),
 	}
 }
 
