@@ -196,8 +196,8 @@ func TestUnavailableGroupGetsOnlyProbes(t *testing.T) {
 		if count := failureCount.Load(); count == 0 || count > 2*writeCount {
 			t.Errorf("%d attempts of %d writes have failed, expected 1 to %d", count, writeCount, 2*writeCount)
 		}
-		if delay := time.Since(returnTime); delay > 200*time.Millisecond {
-			t.Errorf("the backlog ended %v after the outage, expected at most 200ms", delay)
+		if delay := time.Since(returnTime); delay > 140*time.Millisecond {
+			t.Errorf("the backlog ended %v after the outage, expected at most 140ms", delay)
 		}
 	})
 }

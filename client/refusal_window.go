@@ -40,6 +40,8 @@ type refusalWindow struct {
 	backoff routing.Backoff
 	// isProbing is set while the group serves no write. Repeating the whole backlog would slow the other groups' writes.
 	isProbing bool
+	// hasFollowedHint is set if the latest failure named the leader, and so had no pause. The next one always has.
+	hasFollowedHint bool
 }
 
 func (w *refusalWindow) getFreeCount() int {
@@ -75,7 +77,7 @@ func (w *refusalWindow) updateProbing(isServed bool) {
 }
 
 func (w *refusalWindow) recordAcceptance(writeCount int, hasBacklog bool) {
-	w.backoff = routing.Backoff{}
+	w.backoff, w.hasFollowedHint = routing.Backoff{}, false
 	if hasBacklog && w.size > 0 {
 		w.size += float64(writeCount) * min(maxGrowthRatio, windowIncrement/w.size)
 	} else {
@@ -91,6 +93,11 @@ func (w *refusalWindow) recordFailure(err *request.Error, round, priorInFlightCo
 		return
 	}
 	w.round++
+	w.hasFollowedHint = !w.hasFollowedHint && err.Code == request.NotLeader && err.LeaderSlot != nil
+	if w.hasFollowedHint {
+		w.resumeTime, w.refusal = now, nil
+		return
+	}
 	w.resumeTime, w.refusal = now.Add(w.backoff.RecordFailure(rpc.ToAPIError(err))), nil
 	if err.Code == request.Overloaded {
 		w.size, w.refusal = max(float64(priorInFlightCount+w.inFlightCount+min(w.getFreeCount(), 0))/2, minWindowSize), err
