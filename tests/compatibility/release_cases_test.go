@@ -358,16 +358,19 @@ var releaseCases = []releaseCase{
 	stagesCase,
 }
 
-// resolveIfHeld waits until the transaction ends, or its request waits for an operator, as it can from format version 5 on.
+// resolveIfHeld waits until the transaction ends, or its request waits for an operator. The first three releases hold none.
 func (r *caseRun) resolveIfHeld(id string, resolutionFlags ...string) {
 	r.Helper()
 	r.pollUntilNoError(func() error {
-		if r.recording.FormatVersion < 5 || r.lookUpTransaction(id).Status != client.StatusOpen {
+		if r.isReference && r.recording.FormatVersion < 5 || r.lookUpTransaction(id).Status != client.StatusOpen {
 			return nil
 		}
 		for request, err := range r.client.ListUnresolvedRequests(r.ctx) {
 			r.requireNoError(err)
 			if request.TransactionID == r.expandNames(id) {
+				if !r.isReference {
+					resolutionFlags = append(resolutionFlags, "--attempt", request.Attempt)
+				}
 				r.runReprise(append([]string{"tx", "resolve", request.TransactionID, "--key", request.Key, r.getAddressFlag()}, resolutionFlags...)...)
 				return nil
 			}
