@@ -561,7 +561,7 @@ var bugs = []bug{
 		"if c.IsResumed() &&",
 		"if false &&"},
 	{"unbounded-answers", "replica/engine/holds/answers.go",
-		"!s.takeAnswerBytes(p, choice)",
+		"!s.takeAnswerBytes(p, h, choice)",
 		"false"},
 	{"unbounded-history-block", "replica/engine/home/commit.go",
 		" + s.getAuditWork(t)\n", "\n"},
