@@ -26,3 +26,10 @@ An independent review, by a model, read the changes up to `15fa1e3d`, and accept
 
 - The upgrade's test resolves the held request of an earlier SDK, where it had accepted an abort. That follows [upgrade.md](../docs/upgrade.md#executables-of-earlier-sdks).
 - The new tests of small disks got the package's timeout of 3 minutes instead of 50 s, and one a disk of 128 instead of 64 MiB.
+- `TestContractsThatFillTheStateCanSendAndStartChildren` failed in a full run, after ten passes. Its 500 contracts needed 71 MB, but documents are refused from 67 MB, so it passed only if they all arrived before the next measurement.
+  It now has 420, with a measured 60 MB, and asserts both bounds. The limit under test is 50 MB.
+
+## The final code
+
+Against `6d1d6744`, on a quieter host, `0c334c29` had 572-583 µs against 572-612, and a p99 of 2,514, 103 and 71 ms against 854, 704 and 96.
+Against `94077829` it had 575-584 µs against 568-580, a p99 of 65, 90 and 78 ms against 107, 104 and 61, and 201-323 bytes per suspended contract against 111-283.

@@ -17,7 +17,7 @@ import (
 // Each receiver holds its message, and starts more bytes than its input and record have.
 func TestContractsThatFillTheStateCanSendAndStartChildren(t *testing.T) {
 	t.Parallel()
-	const memoryBytes, contractCount, provenCount, paddingBytes = 128 << 20, 500, 20, 30_000
+	const memoryBytes, contractCount, provenCount, paddingBytes = 128 << 20, 420, 20, 30_000
 	h := startGrowthCluster(t, localcluster.Config{
 		Environment: []string{fmt.Sprint("GOMEMLIMIT=", memoryBytes)}, Settings: topology.Settings{StateCacheBytes: memoryBytes},
 	})
@@ -31,6 +31,9 @@ func TestContractsThatFillTheStateCanSendAndStartChildren(t *testing.T) {
 	}
 	h.programs.sendAll(documents...)
 	h.waitUntil("the state has 1.5 times its limit", func() bool { return h.getGauge(0, "reprise_state_bytes") > memoryBytes*3/8+(2<<20) })
+	if byteCount := h.getGauge(0, "reprise_state_bytes"); byteCount >= memoryBytes/2 {
+		t.Fatalf("the state has %d bytes, expected less than twice its limit, from which a slower sender's documents are refused", byteCount)
+	}
 	if byteCount := h.getGauge(0, "reprise_buffered_message_bytes"); byteCount > 1<<20 {
 		t.Errorf("the buffer has %d bytes, although all messages are held", byteCount)
 	}
