@@ -11,6 +11,8 @@ const (
 	minOutageDuration = 200 * time.Millisecond
 	// The limits are for all groups together. Each may have minWaitingCalls regardless, so that its recovery is noticed.
 	maxWaitingCalls, maxWaitingLongPolls, minWaitingCalls = 4096, 16384, 64
+	// maxLongPollRetryFactor times Config.RetryTimeout ends the retries of a long poll whose group has a leader.
+	maxLongPollRetryFactor = 4
 )
 
 // waitingCounts counts the calls that wait for a failed group.
@@ -18,7 +20,7 @@ type waitingCounts struct{ calls, longPolls atomic.Int64 }
 
 // outage tracks the failures of one group.
 type outage struct {
-	// startTime is that of the first failure since the last answer, or nil.
+	// startTime is that of the first failure since the last answer of a leader to a call or a probe, or nil.
 	startTime atomic.Pointer[time.Time]
 	waiting   waitingCounts
 }
@@ -31,32 +33,54 @@ func (o *outage) recordAttempt(isFailure bool) {
 	}
 }
 
-func (o *outage) isActive() bool {
+func (o *outage) hasLasted(duration time.Duration) bool {
 	startTime := o.startTime.Load()
-	return startTime != nil && time.Since(*startTime) >= minOutageDuration
+	return startTime != nil && time.Since(*startTime) >= duration
+}
+
+func (o *outage) isActive() bool { return o.hasLasted(minOutageDuration) }
+
+// hasRetryTimedOut reports whether current, which has been failing for duration, has reached Config.RetryTimeout. Thousands of
+// long polls can take longer than that to follow a new leader, so theirs counts from the start of the group's outage.
+func (r *Router) hasRetryTimedOut(current call, duration time.Duration, isNodeFailure bool) bool {
+	timeout := r.config.RetryTimeout
+	if timeout == 0 || duration < timeout {
+		return false
+	}
+	return !current.isLongPoll || !isNodeFailure || r.config.LocalOnly || duration >= maxLongPollRetryFactor*timeout ||
+		r.table.Load().groups[current.group].outage.hasLasted(timeout)
+}
+
+func (o *outage) getWaitingCount(current call) *atomic.Int64 {
+	if current.isLongPoll {
+		return &o.waiting.longPolls
+	}
+	return &o.waiting.calls
 }
 
 // countWaitingCall counts current until release is called. release is nil if the group is not known to have failed, or if
-// the call must fail instead of waiting.
-func (r *Router) countWaitingCall(current call) (release func(), mayWait bool) {
+// the call must fail instead of waiting. A long poll that hasBegun always waits: it would hold its part of the pool without
+// the outage too.
+func (r *Router) countWaitingCall(current call, hasBegun bool) (release func(), mayWait bool) {
 	if r.config.RetryTimeout == 0 || r.config.LocalOnly {
 		return nil, true
 	}
-	outage := &r.table.Load().groups[current.group].outage
-	if !outage.isActive() {
+	groups := r.table.Load().groups
+	if !groups[current.group].outage.isActive() {
 		return nil, true
 	}
-	totalCount, groupCount, maxCount := &r.waiting.calls, &outage.waiting.calls, int64(maxWaitingCalls)
-	if current.isLongPoll {
-		totalCount, groupCount, maxCount = &r.waiting.longPolls, &outage.waiting.longPolls, maxWaitingLongPolls
+	groupCount, totalCount, maxCount := groups[current.group].outage.getWaitingCount(current), int64(0), int64(maxWaitingCalls)
+	for _, other := range groups {
+		if other.outage.isActive() { // A long poll stays counted after its group's recovery.
+			totalCount += other.outage.getWaitingCount(current).Load()
+		}
 	}
-	if totalCount.Load() >= maxCount && groupCount.Load() >= minWaitingCalls {
+	if current.isLongPoll {
+		maxCount = maxWaitingLongPolls
+	}
+	if totalCount >= maxCount && groupCount.Load() >= minWaitingCalls && !(current.isLongPoll && hasBegun) {
 		return nil, false
 	}
-	totalCount.Add(1)
 	groupCount.Add(1)
-	return func() {
-		totalCount.Add(-1)
-		groupCount.Add(-1)
-	}, true
+	return func() { groupCount.Add(-1) }, true
 }

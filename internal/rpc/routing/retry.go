@@ -149,9 +149,9 @@ func (r *Router) runCall(ctx context.Context, current call) error {
 		wasUnauthenticated bool
 		isCounted          bool
 	)
-	for slotOffset := 0; ctx.Err() == nil; {
+	for slotOffset, hasBegun := 0, false; ctx.Err() == nil; hasBegun = true {
 		if !isCounted {
-			release, mayWait := r.countWaitingCall(current)
+			release, mayWait := r.countWaitingCall(current, hasBegun)
 			if !mayWait {
 				lastErr = reprisev1.NewError(rpc.Unavailable, "it does not answer, and too many calls wait for it")
 				break
@@ -192,7 +192,7 @@ func (r *Router) runCall(ctx context.Context, current call) error {
 		if current.acceptsFollower {
 			slotOffset++
 		}
-		isExpired := r.config.RetryTimeout > 0 && time.Since(firstFailureTime) >= r.config.RetryTimeout
+		isExpired := r.hasRetryTimedOut(current, time.Since(firstFailureTime), isNodeFailure(ctx, err))
 		if isExpired || !r.shouldRetry(request.Code(err.Code), current.retriesOverload) || !backoff.Wait(ctx, err) {
 			break
 		}

@@ -50,7 +50,6 @@ type Router struct {
 	tableMutex     sync.Mutex
 	gatewayAddress string
 	failures       chan struct{}
-	waiting        waitingCounts
 }
 
 // New returns a Router. It opens no connection.

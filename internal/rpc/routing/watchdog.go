@@ -161,6 +161,9 @@ func (w *watchdog) probeNode() error {
 		select {
 		case answer := <-answers:
 			isPending[answer.slot] = false
+			if answer.status.GetServing() {
+				w.group.outage.recordAttempt(false) // Long polls may be the only calls, and answer much later.
+			}
 			if answer.slot == w.slot {
 				if answer.status.GetServing() {
 					return nil
