@@ -48,7 +48,8 @@ type Resolution struct {
 
 // Resolve records an answer to a waiting request, and stops its attempts. It fails with ErrFailedPrecondition while an
 // attempt is in flight or if the request has another answer or attempt, and with ErrNotFound if the transaction is not
-// open. It is safe to repeat, also after ErrOutcomeUnknown.
+// open. The former becomes ErrOutcomeUnknown after a call without an answer, which can still arrive. It is safe to
+// repeat, also after ErrOutcomeUnknown.
 func (c *Client) Resolve(ctx context.Context, resolution Resolution) error {
 	return c.ResolveAll(ctx, []Resolution{resolution})[0]
 }
@@ -94,6 +95,7 @@ func (c *Client) ResolveAll(ctx context.Context, resolutions []Resolution) []err
 }
 
 // reviewRefusal returns nil if command itself has caused refusal in an earlier attempt, by ending the transaction or its stage.
+// If the transaction is open, the cause of a refusal can pass, so it says nothing about an attempt that may still arrive.
 func reviewRefusal(refusal error, command *enginepb.FetchResolution, mayHaveApplied bool, lookupAudit func(id string) ([]Transaction, error)) error {
 	if !errors.Is(refusal, ErrNotFound) && !errors.Is(refusal, ErrFailedPrecondition) {
 		return refusal
@@ -103,6 +105,8 @@ func reviewRefusal(refusal error, command *enginepb.FetchResolution, mayHaveAppl
 		return nil
 	case err != nil && mayHaveApplied:
 		return newUnknownOutcomeError(fmt.Errorf("%v, and its record cannot be read: %w", refusal, err))
+	case mayHaveApplied && errors.Is(refusal, ErrFailedPrecondition):
+		return newUnknownOutcomeError(fmt.Errorf("an unanswered attempt may still be recorded; the last attempt was refused: %v", refusal))
 	}
 	return refusal
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
@@ -27,6 +28,18 @@ func TestResolutionThatHasEndedItsTransactionSucceeds(t *testing.T) {
 	for mayHaveApplied, expected := range map[bool]error{true: ErrOutcomeUnknown, false: ErrNotFound} {
 		if err := reviewRefusal(ErrNotFound, commands[1], mayHaveApplied, failLookup); !errors.Is(err, expected) || errors.Is(err, ErrUnavailable) {
 			t.Errorf("without the record and with mayHaveApplied %v, the error is %v, expected %v", mayHaveApplied, err, expected)
+		}
+	}
+}
+
+func TestRefusalDoesNotCoverAnUnansweredResolution(t *testing.T) {
+	command := &enginepb.FetchResolution{TransactionId: "c-1", CallId: 7}
+	lookupAudit := func(string) ([]Transaction, error) { return []Transaction{{}}, nil }
+	refusal := &Error{Code: ErrFailedPrecondition}
+	for mayHaveApplied, expected := range map[bool]error{true: ErrOutcomeUnknown, false: ErrFailedPrecondition} {
+		err := reviewRefusal(refusal, command, mayHaveApplied, lookupAudit)
+		if !errors.Is(err, expected) || errors.Is(err, ErrFailedPrecondition) == mayHaveApplied {
+			t.Errorf("with mayHaveApplied %v, the error is %v, expected only %v", mayHaveApplied, err, expected)
 		}
 	}
 }

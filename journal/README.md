@@ -644,3 +644,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [At the reserve of the disks, the messages that would end transactions were refused](proofs-refused-at-the-reserve.md)
 - [The Go client paused before it followed a leader hint](pause-before-following-a-hint.md)
 - [A commit's timestamp was below its end time](timestamp-below-end-time.md)
+- [A refused resolution could still be recorded](refused-resolution-applies-later.md)
+- [A tunnel dropped the first bytes of a service](tunnel-drops-first-bytes.md)
+- [A mock's 4xx with `Retry-After` reached the program](mock-ignores-retry-after.md)
+- [Thousands of waits failed in an ordinary failover](waits-fail-in-a-failover.md)

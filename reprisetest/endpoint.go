@@ -164,8 +164,7 @@ func (c *Cluster) answerFetch(fetch engine.Fetch) {
 	choice.Operation = fetch.Operation.Id
 	status := int(choice.Number)
 	if httpstatus.IsTemporaryRefusal(status) {
-		c.t.Fatalf("reprisetest: the mock of endpoint %q returns the status %d, which no program sees; "+
-			"set Mock.Latency for the delay that it causes", fetch.Operation.Endpoint, status)
+		c.failOnTemporaryRefusal(fetch.Operation.Endpoint, status)
 	}
 	isAccepted := status == httpstatus.Accepted
 	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && (isAccepted || home.state.HoldsUnusableReply(fetch.Transaction, fetch.Operation)) {
@@ -179,6 +178,12 @@ func (c *Cluster) answerFetch(fetch engine.Fetch) {
 	index := sort.Search(len(c.delayedReplies), func(index int) bool { return c.delayedReplies[index].dueTime > delayed.dueTime })
 	c.delayedReplies = slices.Insert(c.delayedReplies, index, delayed)
 	c.releaseDueReplies()
+}
+
+func (c *Cluster) failOnTemporaryRefusal(endpoint string, status int) {
+	c.t.Helper()
+	c.t.Fatalf("reprisetest: the mock of endpoint %q returns a temporary refusal with the status %d, which no program sees; "+
+		"set Mock.Latency for the delay that it causes", endpoint, status)
 }
 
 func (c *Cluster) releaseDueReplies() {

@@ -12,12 +12,14 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/retryafter"
 	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/platform"
 )
 
 // MockService is like [MockEndpoint], for all declarations of the endpoint name. handler sees the method, the path, the
 // query and the headers, as if the configured URL had the path "/". A status other than 2xx has the result of a
-// [*reprise.StatusError].
+// [*reprise.StatusError]. A 4xx status other than 408 with Retry-After fails the test like 429.
 func MockService(c *Cluster, name string, handler http.Handler) *Mock[*http.Request] {
 	c.declareEndpoint(&enginepb.EndpointDeclaration{Name: name})
 	return installService(c, name, handler)
@@ -35,6 +37,9 @@ func installService(c *Cluster, name string, handler http.Handler) *Mock[*http.R
 		mock.Requests = append(mock.Requests, newHTTPRequest(chosen)) // Its body stays unread.
 		recorder := httptest.NewRecorder()
 		handler.ServeHTTP(recorder, newHTTPRequest(chosen))
+		if result := (platform.FetchResult{HTTPStatus: recorder.Code, RetryAfter: retryafter.ParseDelay(recorder.Result().Header)}); result.IsTemporaryRefusal() {
+			c.failOnTemporaryRefusal(name, recorder.Code)
+		}
 		return convertResponse(chosen, recorder), mock.Latency
 	}
 	return mock

@@ -87,3 +87,19 @@ func TestJobWhoseLocationIsNotReadWaitsForAnOperator(t *testing.T) {
 	transaction.ListUnresolvedRequests()[0].ResolveResponse(reprise.Response[any]{StatusCode: 201, Headers: map[string]string{"link": "c"}, Body: receipt{8}})
 	transaction.RequireCommit("201 map[Link:c] &{8} false")
 }
+
+func TestRefusalWithRetryAfterReachesNoProgram(t *testing.T) {
+	startRefusedRequest := func(t testing.TB, retryAfter string) *reprisetest.Transaction {
+		c := newCluster(t, func(tx *reprise.Tx, _ order) (bool, error) {
+			_, err := apiWithJSON.Fetch(tx, 1)
+			return errors.Is(err, reprise.ErrFetchFailed), nil
+		})
+		reprisetest.MockService(c, "api", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Retry-After", retryAfter)
+			writer.WriteHeader(http.StatusForbidden)
+		}))
+		return c.Start("x", "p", nil)
+	}
+	requireFailure(t, func(t testing.TB) { startRefusedRequest(t, "5") }, "temporary refusal with the status 403")
+	startRefusedRequest(t, "malformed").RequireCommit(true)
+}

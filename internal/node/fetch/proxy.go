@@ -43,10 +43,17 @@ func (t *requestTemplate) openTunnel(socket net.Conn, address string) error {
 	if err := request.Write(socket); err != nil {
 		return err
 	}
-	// The buffer loses nothing, because an HTTP or TLS server does not write first.
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(socket, maxReplyHeaderBytes)), request)
+	response, err := http.ReadResponse(bufio.NewReader(singleByteReader{io.LimitReader(socket, maxReplyHeaderBytes)}), request)
 	if err == nil && !httpstatus.IsSuccess(response.StatusCode) {
 		return publicError(fmt.Sprint("the proxy has answered CONNECT with the status ", response.StatusCode))
 	}
 	return err
+}
+
+// singleByteReader keeps a bufio.Reader from reading beyond the proxy's headers. The service's first bytes can follow them
+// at once, such as the SETTINGS of HTTP/2 without TLS.
+type singleByteReader struct{ source io.Reader }
+
+func (r singleByteReader) Read(buffer []byte) (int, error) {
+	return r.source.Read(buffer[:min(len(buffer), 1)])
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"net"
@@ -57,4 +58,20 @@ func TestOnlyTheProxyGetsItsCredential(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTunnelKeepsBytesThatFollowTheProxysHeaders(t *testing.T) {
+	const serviceBytes = " first bytes of the service"
+	for _, headers := range []string{"", "Via: proxy\r\n"} {
+		socket, proxy := net.Pipe()
+		go func() {
+			defer proxy.Close()
+			_, _ = http.ReadRequest(bufio.NewReader(proxy))
+			fmt.Fprint(proxy, "HTTP/1.1 200 Connection established\r\n"+headers+"\r\n"+serviceBytes)
+		}()
+		testkit.RequireNoError(t, new(requestTemplate).openTunnel(socket, "service:80"))
+		if received, err := io.ReadAll(socket); err != nil || string(received) != serviceBytes {
+			t.Errorf("the tunnel has delivered %q with the error %v, expected %q", received, err, serviceBytes)
+		}
+	}
 }

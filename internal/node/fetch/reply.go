@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/retryafter"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -54,14 +55,14 @@ func (e *endpoint) readResponse(call *inFlightRequest, response *http.Response, 
 	case err != nil && err != errBodyTooLarge && err != errHeadersTooLarge:
 		return e.classifyExchangeError(err)
 	case !httpstatus.IsSuccess(result.HTTPStatus): // The status of an error counts whatever the size of its page.
-		result.Body, result.RetryAfter = body, parseRetryAfter(response.Header)
+		result.Body, result.RetryAfter = body, retryafter.ParseDelay(response.Header)
 		if err != nil {
 			result.Detail = err.Error()
 		}
 		return result
 	case !call.ignoresBody() && !call.chosen.IsFinalReply(response.StatusCode, response.Header):
 		return platform.FetchResult{
-			Status: platform.FetchLost, IsDeferred: true, RetryAfter: parseRetryAfter(response.Header),
+			Status: platform.FetchLost, IsDeferred: true, RetryAfter: retryafter.ParseDelay(response.Header),
 			Detail: fmt.Sprintf("no final reply: the reply with status %d announces a later or larger result", result.HTTPStatus),
 		}
 	case err != nil:

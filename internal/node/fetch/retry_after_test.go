@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/retryafter"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -19,7 +20,7 @@ func TestRetryAfterIsReadAsSecondsOrDate(t *testing.T) {
 	for value, expected := range map[string]time.Duration{
 		"120": 2 * time.Minute, "99999999999999999999": limits.MaxDuration, "-1": 0, "soon": 0,
 		"Sun, 06 Nov 1994 08:50:07 GMT" + date: 30 * time.Second,
-		"Sun, 06 Nov 1994 08:50:07 GMT":        minRetryAfter, "0": minRetryAfter,
+		"Sun, 06 Nov 1994 08:50:07 GMT":        retryafter.MinDelay, "0": retryafter.MinDelay,
 	} {
 		results := startFetch(client, "key")
 		reply := "HTTP/1.1 429 Too Many Requests\r\nContent-Length: 0\r\nRetry-After: " + value + "\r\n\r\n"

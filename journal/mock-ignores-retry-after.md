@@ -1,0 +1,9 @@
+# A mock's 4xx with `Retry-After` reached the program
+
+**Found by** an independent test, by a model, as a lead from reading the code.
+
+**Cause.** `MockService` judged a refusal by its status alone. A 403 with `Retry-After` became `ErrFetchFailed`, whereas a cluster sends the request again.
+
+**Fix.** The mock uses the node's parser and classification, and fails the test as it does for 429.
+
+**Test.** `TestRefusalWithRetryAfterReachesNoProgram`.
