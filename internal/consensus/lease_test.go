@@ -113,3 +113,19 @@ func TestLeaseGrowsWithTheRoundTrip(t *testing.T) {
 		}
 	})
 }
+
+// Restarted voters need about a second for an election. A lease outlasts that if it is requested for slow links and confirmed over fast ones.
+func TestRestartedVotersAssumeTheLongestLease(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, noSnapshots)
+		leader, lease := c.waitForLease()
+		followers := c.listFollowers()
+		c.setLinkDelays(leader, 190*time.Millisecond)
+		c.world.RunFor(3 * time.Second)
+		c.setLinkDelays(leader, 0)
+		c.world.RunFor(200 * time.Millisecond)
+		c.disconnectLeader(leader)
+		c.startNodes(followers...)
+		c.waitForSuccessor(leader, lease, 3*time.Second)
+	})
+}

@@ -75,7 +75,7 @@ var scriptedTests = map[string]scriptedTest{
 	"end-inherited-claim-during-lease":  {schedules, "TestNoOutputRevealsARevocationWhileAnEarlierLeaderCanSend"},
 	"end-lease-with-connection":         {"consensus", "TestClosedConnectionsDoNotShortenALease"},
 	"grant-shortest-lease":              {"consensus", "TestLeaseGrowsWithTheRoundTrip"},
-	"forget-long-grant":                 {"consensus", "TestLeaseGrowsWithTheRoundTrip"},
+	"forget-long-grant":                 {"consensus", "TestRestartedVotersAssumeTheLongestLease"},
 
 	"early-watermark":                   {schedules, "TestWatermarkAdvancesInAnIdleGroupAndPassesNoUndeliveredOutcome"},
 	"publish-unloadable-snapshot":       {schedules, "TestUnloadableSnapshotDoesNotReplaceTheLog"},
