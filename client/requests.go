@@ -37,7 +37,7 @@ type UnresolvedRequest struct {
 	IsInDoubt, HasHeldID bool
 	// FirstSendTime is that of the first attempt that may have been processed, or zero if it is unknown.
 	FirstSendTime time.Time
-	// ExpiryTime is the earliest deadline of the transaction, or zero. See [Client.ReleaseEndpoint].
+	// ExpiryTime is the earliest time at which the transaction may have expired, or zero. See [Client.ReleaseEndpoint].
 	ExpiryTime time.Time
 }
 

@@ -42,7 +42,7 @@ func (c *Client) ListHeldRequests(ctx context.Context) (requests []UnresolvedReq
 // held endpoint ends all holds, and sends the other requests. Repeating the call is safe.
 //
 // A request stays held if its transaction's deadline precedes sourceStopTime, because the source has aborted that transaction.
-// The zero time stands for the present.
+// The deadline of a start before the resumption counts from the cut, because it may be a repetition. The zero time stands for the present.
 func (c *Client) ReleaseEndpoint(ctx context.Context, endpoint string, processed []ProcessedRequest, sourceStopTime time.Time) (ReleaseResult, error) {
 	return runRestoreCall(ctx, c, func(ctx context.Context, cluster reconcile.Cluster) (ReleaseResult, error) {
 		return reconcile.Release(ctx, cluster, endpoint, processed, getSourceStopTime(sourceStopTime))

@@ -629,6 +629,9 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [The release of one endpoint paid what the source had paid through another](release-ignored-other-endpoints.md)
 - [Extended deadlines made a restore hold the wrong transactions](extension-confused-restore-holds.md)
 - [A restore undid an abort that the archive had](archived-abort-was-undone.md)
+- [A restore missed the aborts in logs outside the latest cut](aborts-outside-the-latest-cut.md)
+- [A repeated start escaped the hold of expired transactions](repeated-start-escaped-the-hold.md)
+- [A restore of lagging timers held unexpired transactions](lagging-timers-held-unexpired.md)
 - [`restore orphans` gave a retry's reply to the first attempt](orphan-with-the-wrong-body.md)
 - [An abandoned growth blocked the next one](abandoned-growth-blocked-the-next.md)
 - [Requests for a failed group filled a node's pool](failed-group-fills-the-request-pool.md)

@@ -22,7 +22,7 @@ Their requests are held, and one that would commit more than the source did is q
 **Cost.** After `--time`, or if a group's log continues 0.4 s beyond the cut, `seal` takes as long as `restore orphans`, and needs disk for one group's state. That time is not measured at scale.
 After an ordinary disaster it replays nothing. Undoing many aborts takes one `quarantine release` for each.
 
-**Remains.** A damaged log makes the restore lossy, and its later aborts stay unknown. So do those in a group that was both added and removed after the cut, which `seal` reports, and those of an archive that has only an earlier format.
+**Remains.** A damaged log makes the restore lossy, and its later aborts stay unknown. So do those of an archive that has only an earlier format, which `seal` reports.
 
 **Test.** `TestExactRestoreCommitsNothingThatTheSourceHasAborted`, on real processes.
 

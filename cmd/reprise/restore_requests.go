@@ -97,7 +97,8 @@ A held request with the same key and body gets the reply. If lines remain, the c
 nothing. Add "assign_to": "KEY_OF_A_HELD_REQUEST" to each, or "dismiss": true and "transaction": "ID", and repeat it.
 
 A request stays held if the deadline of its transaction precedes --source-stopped-at, because the source has aborted
-that transaction. End it with 'reprise tx terminate', or resolve the request.`,
+that transaction. The deadline of a start before 'reprise restore resume' counts from the cut, because it may be
+a repetition. End the transaction with 'reprise tx terminate' if its client has seen an abort, or resolve the request.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			processed, err := readProcessedRequests(listPath)
@@ -138,7 +139,7 @@ that transaction. End it with 'reprise tx terminate', or resolve the request.`,
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Released %s: booked %d replies and sent %d requests.\n", arguments[0], result.BookedCount, result.SentCount)
 				if len(result.Held) > 0 {
-					fmt.Fprintf(command.OutOrStdout(), "%d requests are in doubt, have a held ID or have expired in the source; see 'reprise restore requests' and 'reprise restore resolve'.\n", len(result.Held))
+					fmt.Fprintf(command.OutOrStdout(), "%d requests are in doubt, have a held ID or may have expired in the source; see 'reprise restore requests' and 'reprise restore resolve'.\n", len(result.Held))
 				}
 				return nil
 			})

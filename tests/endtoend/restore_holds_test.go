@@ -270,6 +270,69 @@ func TestRestoreKnowsTheAbortsOfAGroupThatWasAddedAfterTheCut(t *testing.T) {
 	d.requireCredit(id, 1)
 }
 
+func TestRestoreKnowsTheAbortsOfAGroupThatWasAddedAndRemovedAfterTheCut(t *testing.T) {
+	t.Parallel()
+	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d.waitForArchive()
+	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
+	_, err := d.cluster.Resize(d.ctx, 2)
+	d.requireNoError(err)
+	d.connectClient(d.cluster.GetClientAddresses())
+	id := d.findIDInGroup("original", 1)
+	d.startSettlement(id, 0)
+	d.requireCommand(true, "", "tx", "cancel", id)
+	d.requireOutcome(id, "cancelled")
+	d.requireCommand(true, "", "cluster", "resize", "--groups", "1")
+	d.waitForArchive()
+	d.planRestore("", "--time", cutTime)
+	requireCommand(t, true, "has aborted 1 transactions", "restore", "seal", d.getPlanPath(), "--stop-source")
+}
+
+func TestRepeatedRestoreKnowsTheAbortsOfTheClusterInBetween(t *testing.T) {
+	t.Parallel()
+	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d.startSettlement("original", 0)
+	d.waitForArchive()
+	firstTopologyPath := d.cluster.GetTopologyPath()
+	d.planRestore("The restore is exact")
+	requireCommand(t, true, "", "restore", "seal", d.getPlanPath(), "--stop-source")
+	d.startRestoredCluster()
+	d.requireCommand(true, "", "tx", "cancel", "original")
+	d.requireOutcome("original", "cancelled")
+	d.requireNoError(d.client.WaitForArchive(d.ctx))
+
+	d.planRestore("", "--source-topology", firstTopologyPath)
+	requireCommand(t, true, "has aborted 1 transactions", "restore", "seal", d.getPlanPath(), "--stop-source")
+	d.startRestoredCluster()
+	d.selectMethod("original", "ledger")
+	d.waitUntil("the transaction is quarantined", func() bool {
+		items, err := d.client.ListQuarantine(d.ctx)
+		return err == nil && len(items) == 1
+	})
+	d.requireCredit("original", 0)
+}
+
+func TestReleaseHoldsARepeatedStartThatTheSourceHasAbortedAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	d, backupDirectory := startRefundDrill(t, topology.Archive{}), t.TempDir()
+	d.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
+	d.startSettlement("expired", time.Second)
+	d.requireOutcome("expired", "deadline")
+	stopTime := time.Now().Add(2 * time.Second) // The restored cluster may add a larger margin to the deadline.
+	time.Sleep(time.Until(stopTime))
+
+	d.restoreBackup(backupDirectory)
+	for id, deadline := range map[string]time.Duration{"expired": time.Second, "unexpired": time.Hour} {
+		d.startSettlement(id, deadline)
+		d.selectMethod(id, "bank")
+	}
+	d.waitForHeldRequests(2)
+	d.requireCommand(true, "sent 1 requests", "restore", "release", "bank", "--alone", "--processed", os.DevNull,
+		"--source-stopped-at", stopTime.Format(time.RFC3339Nano))
+	d.requireOutcome("unexpired", "")
+	d.requirePaidJobs("unexpired")
+}
+
 func TestUndoneAbortKeepsTheHoldOfADismissedPayment(t *testing.T) {
 	t.Parallel()
 	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})

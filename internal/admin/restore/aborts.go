@@ -1,8 +1,10 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
@@ -14,7 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
-// abortSearch adds the aborts that the source has reported after the cut to the plan of source.
+// abortSearch adds the aborts that any cluster in the archive has reported after the cut to the plan of source.
 type abortSearch struct {
 	source             *ArchiveSource
 	temporaryDirectory string
@@ -34,15 +36,28 @@ func (s *ArchiveSource) findAborts(ctx context.Context, options SealOptions) err
 			return err
 		}
 	}
-	if s.plan.Target.Time == 0 {
-		return nil
+	others, err := s.plan.Cut.ListOtherLogs(s.store, s.plan.Target.ClusterID)
+	if err := search.tolerateDamage(err); err != nil {
+		return err
 	}
-	return search.searchLaterGroups(ctx)
+	for _, group := range others {
+		if err := search.tolerateDamage(search.searchHistory(ctx, group)); err != nil {
+			return err
+		}
+	}
+	// The history of a restored cluster repeats that of its source.
+	slices.SortFunc(s.plan.Aborts, func(a, b engine.SourceAbort) int {
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.StageCount, b.StageCount))
+	})
+	s.plan.Aborts = slices.CompactFunc(s.plan.Aborts, func(a, b engine.SourceAbort) bool { return a.ID == b.ID })
+	return nil
 }
 
 func (s *ArchiveSource) addUnknownAborts(reason string) {
 	cause := fmt.Sprintf("only the clients know all aborts after the cut (%s)", reason)
-	s.plan.Cut.LossCause = strings.TrimPrefix(s.plan.Cut.LossCause+"; "+cause, "; ")
+	if !strings.Contains(s.plan.Cut.LossCause, cause) {
+		s.plan.Cut.LossCause = strings.TrimPrefix(s.plan.Cut.LossCause+"; "+cause, "; ")
+	}
 }
 
 func (a *abortSearch) tolerateDamage(err error) error {
@@ -57,7 +72,7 @@ func (a *abortSearch) tolerateDamage(err error) error {
 func (a *abortSearch) searchAfterCut(ctx context.Context, group int) error {
 	plan := &a.source.plan
 	if plan.Cut.FormatVersion != formatversion.Latest {
-		return nil // No bridge replays beyond a cut, and the restore is lossy already.
+		return nil // No bridge replays beyond a cut, so searchHistory covers this group.
 	}
 	tail, _, err := a.source.getSourceGroup(group).ReadTail()
 	if err != nil {
@@ -72,29 +87,18 @@ func (a *abortSearch) searchAfterCut(ctx context.Context, group int) error {
 	return a.source.replayAfterCut(ctx, group, a.temporaryDirectory, replayVisitor{visitEntry: a.addEntry})
 }
 
-// searchLaterGroups reads the histories of the groups in the latest cut that do not continue a log of the selected one:
-// added and converted groups, and those of a later restore.
-func (a *abortSearch) searchLaterGroups(ctx context.Context) error {
-	cut, latest := a.source.plan.Cut, &ArchiveSource{plan: a.source.plan, store: a.source.store}
-	latest.plan.Target.Time = 0
-	if err := latest.selectCut(); err != nil || latest.plan.Cut.FormatVersion != formatversion.Latest {
-		return a.tolerateDamage(err)
+// searchHistory reads the whole history of a group whose log does not continue the cut.
+func (a *abortSearch) searchHistory(ctx context.Context, group archive.Group) error {
+	selection, err := group.SelectLastPoint()
+	if err != nil {
+		return err
 	}
-	for _, group := range latest.GetLayout().RemovedGroups {
-		if int(group) >= len(cut.Groups) {
-			a.source.addUnknownAborts(fmt.Sprintf("group %d was added and removed since", group))
-		}
+	if selection.FormatVersion != formatversion.Latest {
+		a.source.addUnknownAborts(fmt.Sprintf("the log of cluster %q ends with format version %d", group.ClusterID, selection.FormatVersion))
+		return nil
 	}
-	for _, group := range latest.GetLayout().ListGroups() {
-		if latest.plan.Cut.SourceID == cut.SourceID && group < len(cut.Groups) && cut.FormatVersion == formatversion.Latest {
-			continue
-		}
-		err := latest.replayAfterCut(ctx, group, a.temporaryDirectory, replayVisitor{visitEarlierBlock: a.addEncodedBlock, visitEntry: a.addEntry})
-		if err := a.tolerateDamage(err); err != nil {
-			return err
-		}
-	}
-	return nil
+	other := &ArchiveSource{plan: archivePlan{Cut: selection}, store: a.source.store}
+	return other.replayAfterCut(ctx, group.Number, a.temporaryDirectory, replayVisitor{visitEarlierBlock: a.addEncodedBlock, visitEntry: a.addEntry})
 }
 
 func (a *abortSearch) addEntry(_ uint64, _ *enginepb.Entry, result *engine.Result) {

@@ -192,7 +192,7 @@ func (g *groupScan) selectObjects(point *Point, selection *Selection) error {
 	case err != nil:
 		return err
 	case snapshot == nil:
-		return fmt.Errorf("the archive's directory %s has no intact snapshot up to %s", g.getName(snapshotDirectory), FormatTime(point.Time))
+		return newDamageError("the archive's directory %s has no intact snapshot up to %s", g.getName(snapshotDirectory), FormatTime(point.Time))
 	case snapshot.FormatVersion > formatversion.Latest:
 		return fmt.Errorf("the cut has format version %d; restore it with release %s", snapshot.FormatVersion, snapshot.Release)
 	}

@@ -244,7 +244,7 @@ func (s *State) ListUnresolvedRequests(first uint64) (page UnresolvedPage) {
 				tables.DecodeMessage(encoded, copied)
 				page.Requests = append(page.Requests, UnresolvedRequest{
 					strings.Clone(t.Id), s.GetIdempotencyKey(t, pending), s.GetAttemptID(t, pending), copied,
-					s.isInDoubt(pending), s.restoration.IsIDHeld(t.Id), t.getSourceExpiryTime(),
+					s.isInDoubt(pending), s.restoration.IsIDHeld(t.Id), s.getEarliestExpiryTime(t),
 				})
 				byteCount += len(t.Id) + len(encoded)
 			}

@@ -32,14 +32,29 @@ func (t *Transaction) findRestoreHold() *enginepb.RequestHold {
 	return nil
 }
 
-// getSourceExpiryTime returns the deadline that a source may have reached, whatever holds and operators have made of it since, or
-// zero. A stopped timer clock can put a deadline before the start, but a source that had stopped by then has not run this transaction.
-func (t *Transaction) getSourceExpiryTime() int64 {
+// getSourceExpiryTime returns when a source may have reached the deadline of t, whatever holds and operators have made of it
+// since, or zero.
+func (s *State) getSourceExpiryTime(t *Transaction) int64 {
 	deadline := min(t.getEarliestDeadline(), cmp.Or(t.MissedDeadline, math.MaxInt64))
 	if !t.HasDeadline() && deadline == t.GetDeadline() {
 		return 0
 	}
-	return max(t.StartTime, deadline)
+	return s.restoration.GetExpiryTime(t.StartTime, deadline)
+}
+
+// getEarliestExpiryTime is getSourceExpiryTime for the requests that a release sends, and also covers a repeated start. Later
+// requests do not use it, because after an old backup it would hold those of every transaction that was open in the source.
+func (s *State) getEarliestExpiryTime(t *Transaction) int64 {
+	expiryTime, firstDeadline := s.getSourceExpiryTime(t), t.GetDeadline()
+	if len(t.DeadlineExtensions) > 0 {
+		firstDeadline = t.DeadlineExtensions[0].PreviousDeadline
+	} else if !t.HasDeadline() {
+		return expiryTime
+	}
+	if repeatedTime, mayBeRepeated := s.restoration.FindRepeatedStartExpiryTime(t.StartTime, firstDeadline); mayBeRepeated {
+		return min(repeatedTime, cmp.Or(expiryTime, math.MaxInt64))
+	}
+	return expiryTime
 }
 
 // checkRestoredRequest is called for a new request with effects in a restored group.
@@ -55,7 +70,7 @@ func (s *State) checkRestoredRequest(t *Transaction, pending *enginepb.PendingOp
 }
 
 func (s *State) holdsRequests(t *Transaction, endpoint string) bool {
-	return s.restoration.IsEndpointHeld(endpoint) || s.restoration.IsIDHeld(t.Id) || s.restoration.HasSourceReached(t.getSourceExpiryTime())
+	return s.restoration.IsEndpointHeld(endpoint) || s.restoration.IsIDHeld(t.Id) || s.restoration.HasSourceReached(s.getSourceExpiryTime(t))
 }
 
 func (s *State) holdRequest(t *Transaction, pending *enginepb.PendingOperation) {

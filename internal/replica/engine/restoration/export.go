@@ -2,7 +2,6 @@ package restoration
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
@@ -12,11 +11,7 @@ import (
 
 // ExportRestorations returns the rows of all restores, oldest first.
 func (s *State) ExportRestorations() (rows []*exportpb.Restoration) {
-	latest := s.Root.Restoration
-	if latest == nil {
-		return nil
-	}
-	for _, r := range append(slices.Clip(latest.Predecessors), latest) {
+	for _, r := range s.getRestorations() {
 		row := &exportpb.Restoration{
 			BackupId: r.BackupId, BackupTime: r.BackupTime, TimerLead: r.TimerLead, CutTime: r.CutTime, HistorySequence: r.HistorySequence,
 			ResumptionTime: r.ResumptionTime, OriginClusterId: new(r.OriginClusterId), IsExact: r.IsExact, SourceStopTime: r.SourceStopTime,

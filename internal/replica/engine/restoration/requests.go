@@ -72,11 +72,6 @@ func (s *State) IsIDHeld(id string) bool {
 	return s.heldIDs.GetCount() > 0 && len(listBodyHashes(&s.heldIDs, id)) > 0 || s.HasSourceAborted(id)
 }
 
-// HasSourceReached reports whether a source cluster has run until expiryTime, which is zero for a transaction without a deadline.
-func (s *State) HasSourceReached(expiryTime int64) bool {
-	return expiryTime != 0 && expiryTime <= s.Root.Restoration.GetSourceStopTime()
-}
-
 // AddSourceRequest records that the operator has accounted for a request.
 func (s *State) AddSourceRequest(key string, body []byte) {
 	s.sourceRequests.Insert(newTextItem(key, signing.HashBody(body)))

@@ -11,6 +11,8 @@
 package restoration
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -53,6 +55,14 @@ func NewState(config Config, registry *tables.Registry) *State {
 	return s
 }
 
+// getRestorations returns all restores, oldest first. The caller must not modify them.
+func (s *State) getRestorations() []*enginepb.Restoration {
+	if latest := s.Root.Restoration; latest != nil {
+		return append(slices.Clip(latest.Predecessors), latest)
+	}
+	return nil
+}
+
 // ListRestorations returns the restores from which the group descends, oldest first, without their holds.
 func (s *State) ListRestorations() []*enginepb.Restoration {
 	latest := proto.CloneOf(s.Root.Restoration)
@@ -60,7 +70,7 @@ func (s *State) ListRestorations() []*enginepb.Restoration {
 		return nil
 	}
 	restorations := append(latest.Predecessors, latest)
-	latest.Predecessors, latest.HeldEndpoints, latest.OriginClusterId, latest.SourceStopTime = nil, nil, "", 0
+	latest.Predecessors, latest.HeldEndpoints, latest.OriginClusterId = nil, nil, ""
 	return restorations
 }
 

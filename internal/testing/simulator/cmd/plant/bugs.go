@@ -472,7 +472,7 @@ var bugs = []bug{
 	{"restore-without-seal", "replica/archive/seals.go", "timeline.sealGroups(clusterID)", "nil"},
 	{"send-without-archive-lease", "replica/leader/fetches/attempts.go", "job.ownsClaim && f.State.HasArchive()", "false"},
 	{"send-expired-request", "admin/reconcile/release.go", " || hasExpired", " || hasExpired && false"},
-	{"send-later-expired-request", "replica/engine/home/restore.go", " || s.restoration.HasSourceReached(t.getSourceExpiryTime())", ""},
+	{"send-later-expired-request", "replica/engine/home/restore.go", " || s.restoration.HasSourceReached(s.getSourceExpiryTime(t))", ""},
 	{"segment-without-receipt", "replica/archive/log_writer.go", "w.confirmSegment(header)", "error(nil)"},
 	{"restore-ignores-receipts", "replica/archive/receipts.go", "max(confirmedSequence, storedSequence)", "max(0*confirmedSequence, storedSequence)"},
 	{"receipts-beside-segments", "platform/objectstore/witnessed.go", "return s.Witness\n", "return s.Store\n"},
