@@ -10,6 +10,8 @@
 Refusing by its own clock would keep three restarted nodes apart if two have fast clocks. So it refuses by its own clock, except that an exchange of the registry gets the time and nothing else.
 
 **What remains.** Its own calls still accept an expired certificate at the configured address of a peer, because they are how it learns the time.
+A second connection that only asks for the time was designed, and not built, because it would not close this. Let the node and one peer have a clock after the expiry, and let the certificate's owner report an earlier time.
+Either those two clocks are wrong, which a group must tolerate, or the owner lies. Only a further peer separates the two. `TestKnownIssueStartingNodeCallsAPeerWithAnExpiredCertificate` shows the handshake.
 
 **Cost.** A cluster whose certificates all expire stops, after an alarm of 30 days; its clients were refused already. In one run it served again 1.8 s after `credentials renew`, without a restart.
 If three clocks of a group jump beyond the expiry, its nodes need a restart after their correction.

@@ -54,5 +54,5 @@ The review found a real loss beside it: `--revocations` replaced the archive's l
 Other groups notice one initialized group. For a whole cluster, [the earlier argument](reinitialized-disks.md) was that every input equals that of the first installation. It overlooked the clock.
 `cluster init` now writes `init_expires_at`, 24 hours ahead, and `node init` refuses afterwards. So automation that replays the installation with the same files fails, however many disks are lost.
 
-Within that period, with a topology that lacks the field, or after a new `cluster init`, the inputs are those of a first installation. A new `cluster init` changes the CA, which clients refuse.
+Within that period, with neither that field [nor credentials](init-without-an-expiry.md), or after a new `cluster init`, the inputs are those of a first installation. A new `cluster init` changes the CA, which clients refuse.
 An incarnation that clients compare was rejected: a restarted client has none, and it needs a change in three client libraries.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/node"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/platform/textfile"
@@ -181,14 +182,11 @@ func (o *clusterInitOptions) readMachines(hosts []string) ([]string, error) {
 	return hosts, nil
 }
 
-// initPeriod is for how long 'reprise node init' accepts a new topology file.
-const initPeriod = 24 * time.Hour
-
 // writeTopology keeps the comments of an existing file.
 func (o *clusterInitOptions) writeTopology(cluster *topology.Topology, path string) error {
 	lacksExpiryTime := cluster.InitExpiryTime.IsZero() && !isRestoredCluster(cluster)
 	if lacksExpiryTime {
-		cluster.InitExpiryTime = time.Now().Add(initPeriod).UTC().Truncate(time.Second)
+		cluster.InitExpiryTime = time.Now().Add(node.InitPeriod).UTC().Truncate(time.Second)
 	}
 	if o.topologyPath == "" {
 		return cluster.Save(path)

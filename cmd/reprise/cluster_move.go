@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/admin/resize"
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -60,7 +61,9 @@ func newClusterRetireCommand() *cobra.Command {
 		Long: `Release the machines of a group that 'reprise cluster resize' has removed. Until then they serve its outcome stream.
 
 Its transactions remain in look-ups. A consumer that has not read the stream to its end gets an error, and a new
-consumer gets none of its outcomes. This cannot be undone.`,
+consumer gets none of its outcomes. This cannot be undone.
+
+For the group of an abandoned growth, it retires only the present certificates.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return options.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
@@ -69,6 +72,9 @@ consumer gets none of its outcomes. This cannot be undone.`,
 					return err
 				}
 				group, err := strconv.Atoi(arguments[0])
+				if err == nil && group >= max(progress.Present.GetGroupCount(), int(progress.Target.GetGroupCount())) {
+					return retireAbandonedGroup(ctx, command, cluster, group)
+				}
 				if err != nil || group >= progress.Present.GetGroupCount() || !progress.Present.IsRemoved(group) {
 					return fmt.Errorf("GROUP is %q, expected one of the removed groups %v", arguments[0], progress.Present.ListRemovedGroups())
 				}
@@ -90,4 +96,27 @@ consumer gets none of its outcomes. This cannot be undone.`,
 	command.Flags().StringVar(&topologyPath, "topology", "", "the topology `FILE` in which to mark the group, so that a later group may have its addresses")
 	command.Flags().Var(durationtext.NewFlag(&options.timeout, time.Minute), "timeout", "the time limit")
 	return command
+}
+
+// retireAbandonedGroup leaves the number of group usable, because a later growth cannot skip it.
+func retireAbandonedGroup(ctx context.Context, command *cobra.Command, cluster *client.Client, group int) error {
+	announcements, err := cluster.ListRegistryEntries(ctx, registry.AddressPrefix)
+	if err != nil {
+		return err
+	}
+	if !registry.IsAnnounced(announcements, group) {
+		return fmt.Errorf("GROUP is %d, expected one of the removed groups or that of an abandoned growth", group)
+	}
+	present, err := cluster.ListRegistryEntries(ctx, credentials.CertificatePrefix)
+	if err != nil {
+		return err
+	}
+	if len(present) == 0 {
+		return fmt.Errorf("group %d was never added, and the cluster has no certificates to retire; stop its nodes", group)
+	}
+	if _, err := cluster.PutRegistryEntries(ctx, credentials.NewGroupCertificateEntries(present, group)...); err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Group %d was never added, and its certificates are retired. Run 'reprise credentials renew' before a later growth.\n", group)
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/node"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -19,8 +20,8 @@ func TestNodeInitRefusesAnExpiredTopology(t *testing.T) {
 		path = filepath.Join(directory, "topology.toml")
 		cluster, err := topology.Load(path)
 		testkit.RequireNoError(t, err)
-		if creationTime := cluster.InitExpiryTime.Add(-initPeriod); creationTime.Before(startTime) || creationTime.After(time.Now()) {
-			t.Fatalf("init_expires_at is %v, expected %v after %v", cluster.InitExpiryTime, initPeriod, startTime)
+		if creationTime := cluster.InitExpiryTime.Add(-node.InitPeriod); creationTime.Before(startTime) || creationTime.After(time.Now()) {
+			t.Fatalf("init_expires_at is %v, expected %v after %v", cluster.InitExpiryTime, node.InitPeriod, startTime)
 		}
 		return cluster, path
 	}

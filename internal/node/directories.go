@@ -33,17 +33,14 @@ func initializeLockedDirectory(config Config) error {
 	if err := checkArchiveIsUnused(config); err != nil {
 		return err
 	}
-	// Only the time distinguishes the loss of all disks from the first installation. The other groups know an added one.
-	if expiryTime := config.Topology.InitExpiryTime; !expiryTime.IsZero() && time.Now().After(expiryTime) && !config.Topology.Groups[config.Self.Group].IsAdded {
-		return fmt.Errorf("the topology's init_expires_at is %s, so cluster %q may have run; start a node whose disk was lost with an empty directory, "+
-			"and run 'reprise restore plan' if three or more are lost. Only if the cluster has never served, set a later time",
-			expiryTime.Format(time.RFC3339), config.Topology.ClusterID)
-	}
-	err := consensus.Initialize(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self)
-	if err != nil {
+	nodeCredentials, _ := loadCredentials(config) // They may be installed later, and a start reports the error.
+	if err := checkInitPeriod(config, nodeCredentials, time.Now()); err != nil {
 		return err
 	}
-	return storeShardMap(config)
+	if err := consensus.Initialize(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self); err != nil {
+		return err
+	}
+	return errors.Join(deferInitCheck(config, nodeCredentials), storeShardMap(config))
 }
 
 // MarkDiskCurrent records the operator's statement that a stopped node's disk has lost nothing. It returns the runtime

@@ -142,6 +142,9 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	if err != nil {
 		return err
 	}
+	if err := completeInitCheck(config, n.credentials); err != nil {
+		return err
+	}
 	initialConfiguration, err := newConfiguration(config.Topology.Endpoints, config.Topology.Settings, config.Topology.Archive)
 	if err != nil {
 		return err

@@ -14,7 +14,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// bankMode decides the replies to requests whose body ends with "unavailable", "throttled" or "silent".
+// bankMode decides the replies to requests whose body ends with "unavailable", "throttled" or "silent". One that ends with
+// "lost" is always processed, and its connection is closed.
 type bankMode int
 
 const (
@@ -30,6 +31,8 @@ const (
 
 const (
 	bankReply = `"paid"`
+	// statusLost is a result of processRequest.
+	statusLost = -1
 	// requestTimeout is also how long a leader waits for a killed predecessor that has claimed a non-idempotent request. That
 	// delays its stop and an upgrade's drain, so it is below upgrade.DefaultDrainTimeout and outcomeTimeout.
 	requestTimeout = 20 * time.Second
@@ -93,6 +96,8 @@ func (b *mockBank) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	switch status := b.processRequest(text, request.Header.Get(signing.IdempotencyKeyHeader)); status {
+	case statusLost:
+		panic(http.ErrAbortHandler)
 	case 0:
 		<-request.Context().Done()
 	case http.StatusOK:
@@ -118,6 +123,8 @@ func (b *mockBank) processRequest(body, key string) (status int) {
 	}
 	status = http.StatusOK
 	switch isSilent := strings.HasSuffix(body, " silent"); {
+	case strings.HasSuffix(body, " lost"):
+		status = statusLost
 	case b.mode == bankServing:
 	case isSilent && b.mode == bankRecording:
 		status = 0

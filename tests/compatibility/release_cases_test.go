@@ -272,7 +272,9 @@ var releaseCases = []releaseCase{
 			r.requireOutcome("@payment", "paid go paid")
 			// A new leader cannot know that the claimed attempt was refused.
 			r.resolveIfHeld("@throttled", "--send")
-			r.requireOutcome("@throttled", "paid", "aborted:outcome_unknown")
+			if r.requireOutcome("@throttled", "paid", "aborted:outcome_unknown") != "paid" {
+				r.requireEarlierReleaseHasAborted("@throttled")
+			}
 		},
 	},
 	{
@@ -288,6 +290,13 @@ var releaseCases = []releaseCase{
 				r.requireValue("$a", 1)
 			} else {
 				r.requireOutcome("@payment", "aborted:outcome_unknown")
+				r.requireEarlierReleaseHasAborted("@payment")
+			}
+			if !r.isReference { // The present release holds the request of the same executable, so only an operator can give it a reply.
+				r.startScript("@later", "add $b 1; fetch non-idempotent lost")
+				r.resolveIfHeld("@later", "--reply", bankReply)
+				r.requireOutcome("@later", "paid")
+				r.requireValue("$b", 1)
 			}
 		},
 	},
@@ -356,6 +365,15 @@ var releaseCases = []releaseCase{
 		},
 	},
 	stagesCase,
+}
+
+// requireEarlierReleaseHasAborted accepts an abort after a lost reply only from the first three releases and their bridge. That
+// ends each claimed request of a killed leader before it lets the conversion begin.
+func (r *caseRun) requireEarlierReleaseHasAborted(id string) {
+	r.Helper()
+	if endTime := time.UnixMicro(r.lookUpTransaction(id).EndTimeMicros); r.recording.FormatVersion >= 5 || !r.isReference && endTime.After(r.upgradeEndTime) {
+		r.Errorf("%s has aborted at %v, expected a hold after a restore, from format version 5, or after the upgrade at %v", id, endTime, r.upgradeEndTime)
+	}
 }
 
 // resolveIfHeld waits until the transaction ends, or its request waits for an operator. The first three releases hold none.

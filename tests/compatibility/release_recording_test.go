@@ -55,6 +55,8 @@ type scriptCluster struct {
 	isRestored bool
 	// isReference is set while the earlier release finishes its own transactions.
 	isReference bool
+	// upgradeEndTime is zero for a restored cluster.
+	upgradeEndTime time.Time
 }
 
 // commitLog holds the timestamp of each reported commit.

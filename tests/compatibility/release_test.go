@@ -91,6 +91,7 @@ func verifyUpgrade(w *workspace, recorded *recording, installed installation) {
 	background := c.newLoad("upgrade", "non-idempotent")
 	background.startClients()
 	c.upgradeFormat()
+	c.upgradeEndTime = time.Now()
 	background.finishLoad()
 	c.finishTransactions()
 	c.finishTimers(installed)
@@ -121,6 +122,7 @@ func verifyInterruptedUpgrade(w *workspace, recorded *recording, installed insta
 	for lineCount := 1; c.interruptUpgrade(lineCount, activeNodes); { // The steps after the commit remain.
 		lineCount++
 	}
+	c.upgradeEndTime = time.Now()
 	background.finishLoad()
 	c.applyToNodes(c.nodes.Restart, absentNodes)
 	c.waitUntilCaughtUp(c.nodes.GetTopology().ListNodeIDs())

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/admin/resize"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -104,6 +105,25 @@ func TestCertificateOfARetiredGroupGivesNoAccess(t *testing.T) {
 		})
 	}
 	h.depositFunds("shipper", 1)
+}
+
+func TestCertificateOfAnAbandonedGrowthCanBeRetired(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{Secure: true})
+	h.requireNoError(h.cluster.StartGroups(h.ctx, 2))
+	h.requireNoError(resize.AnnounceGroups(h.ctx, h.client, h.cluster.GetTopology().Groups, 1, io.Discard))
+	for slot := range platform.GroupSize {
+		h.requireNoError(h.cluster.Kill(platform.NodeID{Group: 1, Slot: slot}))
+	}
+	countAcceptingNodes := h.newCertificateProbe(h.cluster.GetCredentialsDirectory(), platform.NodeID{Group: 1})
+	h.waitUntil("group 0 accepts the certificate", func() bool { return countAcceptingNodes() == platform.GroupSize })
+	h.runClusterCommand(false, "expected one of the removed groups", "retire", "2")
+	h.runClusterCommand(true, "its certificates are retired", "retire", "1")
+	h.waitUntil("no node accepts the certificate", func() bool { return countAcceptingNodes() == 0 })
+
+	requireCommand(t, true, "Renewed", "credentials", "renew", "--topology", h.cluster.GetTopologyPath(), "--credentials", h.cluster.GetCredentialsDirectory())
+	h.requireNoError(h.cluster.Recover())
+	h.runClusterCommand(true, "Group 1 has 2048 shards", "resize", "--groups", "2", "--topology", h.cluster.GetTopologyPath())
 }
 
 func TestRenewalRetiresThePreviousCertificate(t *testing.T) {

@@ -76,3 +76,20 @@ func TestEachEndRefusesANodeOfAnotherAuthority(t *testing.T) {
 		}
 	}
 }
+
+// startingRegistry has not heard from two peers.
+type startingRegistry struct{ singleEntryRegistry }
+
+func (*startingRegistry) IsTimeKnown() bool { return false }
+
+func TestKnownIssueStartingNodeCallsAPeerWithAnExpiredCertificate(t *testing.T) {
+	starting, _ := createNodeAt(t, 0)
+	expired := loadFirstNode(t, filepath.Dir(filepath.Dir(starting.directory)))
+	starting.SetRegistry(&startingRegistry{})
+	testkit.RequireNoError(t, performHandshakeAt(t, 0, starting.NewMutualTLSConfig(), expired.NewAPIServerTLSConfig()))
+	var violation error
+	if performHandshakeAt(t, 2*DefaultNodeLifetime, starting.NewMutualTLSConfig(), expired.NewAPIServerTLSConfig()) == nil {
+		violation = errors.New("a starting node accepts a server whose certificate has expired by its own clock")
+	}
+	testkit.ExpectFailure(t, violation)
+}

@@ -28,7 +28,9 @@ type Node struct {
 	clusterID   string
 	self        platform.NodeID
 	authorities *x509.CertPool
-	certificate atomic.Pointer[tls.Certificate]
+	// authorityCreationTime is by the clock of the issuing machine.
+	authorityCreationTime time.Time
+	certificate           atomic.Pointer[tls.Certificate]
 	// entryPrefix starts the names of the registry's entries for the certificates of this authority.
 	entryPrefix string
 	// registry is nil until SetRegistry.
@@ -49,9 +51,10 @@ func LoadNode(directory, clusterID string, self platform.NodeID) (*Node, error) 
 	node := &Node{
 		Tokens: token.NewVerifier(tokenKey, append(listSourceIDs(authority), clusterID)...), InheritedRevocations: revocations,
 		directory: directory, clusterID: clusterID, self: self, authorities: x509.NewCertPool(),
+		authorityCreationTime: authority.NotAfter.Add(-authorityLifetime),
 	}
 	node.authorities.AddCert(authority)
-	node.entryPrefix = fmt.Sprintf("%s%.8x/", certificatePrefix, sha256.Sum256(authority.RawSubjectPublicKeyInfo))
+	node.entryPrefix = fmt.Sprintf("%s%.8x/", CertificatePrefix, sha256.Sum256(authority.RawSubjectPublicKeyInfo))
 	if err := node.ReloadCertificate(); err != nil {
 		return nil, err
 	}
@@ -96,6 +99,9 @@ func (n *Node) verifyIssuer(certificate *x509.Certificate) error {
 
 // GetExpiryTime returns the end of the validity of the certificate in use.
 func (n *Node) GetExpiryTime() time.Time { return n.certificate.Load().Leaf.NotAfter }
+
+// GetAuthorityCreationTime returns when the cluster's credentials were created. A renewal does not change it.
+func (n *Node) GetAuthorityCreationTime() time.Time { return n.authorityCreationTime }
 
 func (n *Node) newTLSConfig() *tls.Config {
 	return &tls.Config{

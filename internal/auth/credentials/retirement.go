@@ -4,16 +4,19 @@ import (
 	"cmp"
 	"crypto/x509"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// certificatePrefix starts the name of each slot's entry in the cluster registry. Its revision is the highest
+// CertificatePrefix starts the name of each slot's entry in the cluster registry. Its revision is the highest
 // generation with which that node has run. The slot's certificates of lower generations are retired.
-const certificatePrefix = "certificate/"
+const CertificatePrefix = "certificate/"
 
 // Registry is the part of the cluster registry that a Node uses.
 type Registry interface {
@@ -51,6 +54,23 @@ func setNextGeneration(template *x509.Certificate, nodeDirectory string) {
 // NewCertificateEntry returns the entry that retires the predecessors of the certificate in use.
 func (n *Node) NewCertificateEntry() *reprisev1.RegistryEntry {
 	return &reprisev1.RegistryEntry{Name: n.entryPrefix + n.self.String(), Revision: getGeneration(n.certificate.Load().Leaf)}
+}
+
+// NewGroupCertificateEntries returns the entries that retire all certificates which group has got until they are stored, but no
+// later ones. present has the registry's entries with CertificatePrefix, which name the authority.
+func NewGroupCertificateEntries(present []*reprisev1.RegistryEntry, group int) (entries []*reprisev1.RegistryEntry) {
+	prefixes := map[string]bool{}
+	for _, entry := range present {
+		authority, _, _ := strings.Cut(strings.TrimPrefix(entry.Name, CertificatePrefix), "/")
+		prefixes[CertificatePrefix+authority+"/"] = true
+	}
+	for _, prefix := range slices.Sorted(maps.Keys(prefixes)) {
+		for slot := range platform.GroupSize {
+			// The registry replaces the revision 0 by its time, or by the successor of the stored revision.
+			entries = append(entries, &reprisev1.RegistryEntry{Name: prefix + platform.NodeID{Group: group, Slot: slot}.String()})
+		}
+	}
+	return entries
 }
 
 // CheckCertificate returns an error if a verified certificate belongs to no node of the cluster, is retired, or has expired.

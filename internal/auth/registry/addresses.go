@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -48,6 +49,11 @@ func NewGroupEntry(index int, group topology.Group) *reprisev1.RegistryEntry {
 	}
 	value, _ := json.Marshal(nodes) // It cannot fail.
 	return &reprisev1.RegistryEntry{Name: groupPrefix + strconv.Itoa(index), Value: string(value)}
+}
+
+// IsAnnounced reports whether entries have the result of NewGroupEntry for index.
+func IsAnnounced(entries []*reprisev1.RegistryEntry, index int) bool {
+	return slices.ContainsFunc(entries, func(entry *reprisev1.RegistryEntry) bool { return entry.Name == groupPrefix+strconv.Itoa(index) })
 }
 
 // CheckAnnouncement returns an error if entries announce the group with the given index under other addresses. Running nodes
