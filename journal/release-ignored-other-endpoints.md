@@ -10,7 +10,8 @@
 **Fix.** A release without orphans marks its endpoint as reconciled. The one that finds all endpoints marked ends all holds. Each release or booking first removes the mark, so a corrected list counts, and so does a further restore.
 
 The first fix decided by the marks that it had read before the booking, so two concurrent releases each left the rest to the other. An independent test found that. Each now reads them after setting its own.
-A bridge ignores the mark, so before the conversion the command fails instead of waiting for good.
+A bridge ignores the mark, so before the conversion the command fails instead of waiting for good. Its error names the equivalent steps, `--book-only` for all and then `--alone`.
+Marks in the cluster registry would work there, but need a second protocol for a state that lasts until the conversion. `TestKnownIssueBridgeRefusesTheReleaseOfSeveralEndpoints` shows the refusal with a model of the bridge.
 
 | Rejected | Reason |
 |---|---|

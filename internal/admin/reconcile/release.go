@@ -127,7 +127,7 @@ func (r *release) endHolds(ctx context.Context) error {
 	for _, held := range heldEndpoints {
 		if held.Name == r.endpoint && !held.IsReconciled && len(heldEndpoints) > 1 && !r.ignoresOtherEndpoints {
 			return reprisev1.NewError(rpc.FailedPrecondition, "the cluster has not kept the release of %q; repeat it once no other command "+
-				"releases that endpoint, and 'reprise cluster upgrade' has finished", r.endpoint)
+				"releases that endpoint. Before 'reprise cluster upgrade' has finished, pass --book-only until no endpoint has orphans, and then --alone", r.endpoint)
 		}
 		if held.Name == r.endpoint || held.IsReconciled && !r.ignoresOtherEndpoints {
 			released = append(released, held.Name)
