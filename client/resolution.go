@@ -44,6 +44,8 @@ type Resolution struct {
 	HTTPStatus int
 	// Headers are those of the reply, for a program that uses FetchResponse.
 	Headers map[string]string
+	// isVerbatim is set for the recorded replies in a release.
+	isVerbatim bool
 }
 
 // Resolve records an answer to a waiting request, and stops its attempts. It fails with ErrFailedPrecondition while an
@@ -152,7 +154,7 @@ func (r Resolution) Validate() error {
 func (r Resolution) encodeMessage() *reprisev1.Resolution {
 	return &reprisev1.Resolution{
 		TransactionId: r.TransactionID, Key: r.Key, Attempt: r.Attempt, Action: string(r.Action), Reply: r.Reply,
-		HttpStatus: uint32(r.HTTPStatus), Headers: r.Headers,
+		HttpStatus: uint32(r.HTTPStatus), Headers: r.Headers, IsVerbatim: r.isVerbatim,
 	}
 }
 

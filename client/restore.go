@@ -110,7 +110,7 @@ func (c restoredCluster) ResolveRequests(ctx context.Context, messages []*repris
 	for index, m := range messages {
 		resolutions[index] = Resolution{
 			TransactionID: m.TransactionId, Key: m.Key, Attempt: m.Attempt, Action: ResolutionAction(m.Action),
-			Reply: m.Reply, HTTPStatus: int(m.HttpStatus), Headers: m.Headers,
+			Reply: m.Reply, HTTPStatus: int(m.HttpStatus), Headers: m.Headers, isVerbatim: m.IsVerbatim,
 		}
 	}
 	for index, err := range c.ResolveAll(ctx, resolutions) {

@@ -635,6 +635,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [An upgraded cluster could be initialized again at any time](init-without-an-expiry.md)
 - [The certificates of an abandoned growth could not be retired](certificates-of-an-abandoned-growth.md)
 - [The upgrade's test accepted an abort after a lost reply](upgrade-test-accepted-an-abort.md)
+- [`restore orphans` altered the recorded replies](orphans-altered-replies.md)
+- [`cluster upgrade` knew no format version after a drain](version-unknown-after-a-drain.md)
 - [`restore orphans` gave a retry's reply to the first attempt](orphan-with-the-wrong-body.md)
 - [An abandoned growth blocked the next one](abandoned-growth-blocked-the-next.md)
 - [Requests for a failed group filled a node's pool](failed-group-fills-the-request-pool.md)

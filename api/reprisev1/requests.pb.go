@@ -147,7 +147,7 @@ type UnresolvedRequest struct {
 	IsInDoubt bool `protobuf:"varint,11,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
 	// The operator of a restore has dismissed an orphan of its transaction.
 	HasHeldId bool `protobuf:"varint,12,opt,name=has_held_id,json=hasHeldId,proto3" json:"has_held_id,omitempty"`
-	// A source cluster that has run until this time has reached a deadline of the transaction. It is zero without a deadline.
+	// A source cluster that has run until this time may have reached a deadline of the transaction. It is zero without a deadline.
 	ExpiryTimeMicros int64 `protobuf:"varint,16,opt,name=expiry_time_micros,json=expiryTimeMicros,proto3" json:"expiry_time_micros,omitempty"`
 	// It tells the sendings under one key apart: it changes after "send", with the program's retry after "failed", in a
 	// restore, and when the automatic retries of a request to an idempotent endpoint end.
@@ -371,7 +371,9 @@ type Resolution struct {
 	// The headers of the reply, for a program that reads them.
 	Headers map[string]string `protobuf:"bytes,6,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// UnresolvedRequest.attempt. Without it, "send" and "failed" without a status apply only to the first attempt of the key.
-	Attempt       string `protobuf:"bytes,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt string `protobuf:"bytes,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// reply is a body that a cluster has recorded, and need not be JSON. The program must still be able to decode it.
+	IsVerbatim    bool `protobuf:"varint,30,opt,name=is_verbatim,json=isVerbatim,proto3" json:"is_verbatim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,13 @@ func (x *Resolution) GetAttempt() string {
 		return x.Attempt
 	}
 	return ""
+}
+
+func (x *Resolution) GetIsVerbatim() bool {
+	if x != nil {
+		return x.IsVerbatim
+	}
+	return false
 }
 
 type ResolveRequestsResponse struct {
@@ -732,7 +741,7 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
 	"\x16ResolveRequestsRequest\x128\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x16.reprise.v1.ResolutionR\vresolutions\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\x04R\x06callId\"\xa9\x02\n" +
+	"\acall_id\x18\x02 \x01(\x04R\x06callId\"\xca\x02\n" +
 	"\n" +
 	"Resolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x10\n" +
@@ -742,7 +751,9 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\vhttp_status\x18\x05 \x01(\rR\n" +
 	"httpStatus\x12=\n" +
 	"\aheaders\x18\x06 \x03(\v2#.reprise.v1.Resolution.HeadersEntryR\aheaders\x12\x18\n" +
-	"\aattempt\x18\a \x01(\tR\aattempt\x1a:\n" +
+	"\aattempt\x18\a \x01(\tR\aattempt\x12\x1f\n" +
+	"\vis_verbatim\x18\x1e \x01(\bR\n" +
+	"isVerbatim\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Q\n" +

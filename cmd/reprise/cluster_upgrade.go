@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -77,11 +78,11 @@ resumes it. It can be interrupted and repeated at any time. Until it has committ
 }
 
 func summarizeVersions(nodes []client.NodeVersion) upgradeOutput {
-	output, groupVersions := upgradeOutput{AvailableFormatVersion: formatversion.Latest, Nodes: nodes}, make([]uint32, nodes[len(nodes)-1].Group+1)
+	output, groupVersions := upgradeOutput{AvailableFormatVersion: formatversion.Latest, Nodes: nodes}, map[int]uint32{}
 	for _, node := range nodes {
 		groupVersions[node.Group] = max(groupVersions[node.Group], node.ActiveFormatVersion)
 	}
-	output.ActiveFormatVersion = slices.Min(groupVersions)
+	output.ActiveFormatVersion = slices.Min(slices.Collect(maps.Values(groupVersions))) // A removed group has no nodes.
 	return output
 }
 

@@ -3,14 +3,17 @@ package endtoend
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,6 +25,15 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
+
+// fixedReplies has the replies for some jobs of startRefundDrill. None is a plain JSON value in a list of processed requests.
+var fixedReplies = map[string]struct {
+	status int
+	body   string
+}{
+	"text": {402, "insufficient funds"}, "indented": {402, "{\n \"error\": \"a<b\"\n}"}, "latin1": {402, "{\"name\":\"M\xfcller\"}"},
+	"null": {402, "null"}, "page": {200, strings.Repeat("<p class=\"a\">x</p>\n", 3000)}, "duplicate": {200, `{"x":1,"x":2}`},
+}
 
 // startRefundDrill deploys testdata/refunds. One bank serves both of its endpoints, throttles the job "throttled", and fails for "failing".
 func startRefundDrill(t *testing.T, declaration topology.Archive) *archiveDrill {
@@ -36,6 +48,13 @@ func startRefundDrill(t *testing.T, declaration topology.Archive) *archiveDrill 
 		if string(body) == formatPayout("failing") {
 			response.WriteHeader(http.StatusInternalServerError)
 			return
+		}
+		for job, reply := range fixedReplies {
+			if string(body) == formatPayout(job) {
+				response.WriteHeader(reply.status)
+				_, _ = io.WriteString(response, reply.body)
+				return
+			}
 		}
 		request.Body = io.NopCloser(bytes.NewReader(body))
 		d.bank.ServeHTTP(response, request)
@@ -223,6 +242,43 @@ func TestOrphansGiveTheReplyToTheRetryThatWasProcessed(t *testing.T) {
 	d.requireNoError(err)
 	if json.Unmarshal(output, &orphan) != nil || string(orphan.Body) != formatPayout("job") || string(orphan.Reply) != "1" {
 		t.Errorf("the orphans are %s, expected only the retry with its reply", output)
+	}
+}
+
+func TestOrphansGiveEachProgramTheRecordedReply(t *testing.T) {
+	t.Parallel()
+	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d.waitForArchive()
+	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
+	startAll := func() {
+		for job := range fixedReplies {
+			d.startTransaction(job, "refusal", job)
+		}
+	}
+	getResults := func() map[string]string {
+		results := map[string]string{}
+		for job := range fixedReplies {
+			var body []byte
+			d.requireNoError(d.requireOutcome(job, "").Result.Decode(&body))
+			results[job] = string(body)
+		}
+		return results
+	}
+	startAll()
+	expected := getResults()
+	d.waitForArchive()
+	d.planRestore("The restore is lossy", "--time", cutTime)
+	requireCommand(t, true, "reprise restore orphans", "restore", "seal", d.getPlanPath(), "--stop-source")
+	output, err := exec.Command(getNodeExecutable(), "restore", "orphans", d.getPlanPath(), "bank").Output()
+	listPath := filepath.Join(t.TempDir(), "bank.jsonl")
+	d.requireNoError(errors.Join(err, os.WriteFile(listPath, output, 0o600)))
+
+	d.startRestoredCluster()
+	startAll()
+	d.waitForHeldRequests(len(fixedReplies))
+	d.requireCommand(true, fmt.Sprint("booked ", len(fixedReplies), " replies"), "restore", "release", "bank", "--alone", "--processed", listPath)
+	if actual := getResults(); !maps.Equal(actual, expected) || expected["text"] != fixedReplies["text"].body {
+		t.Errorf("the programs have got %q, expected %q as in the source", actual, expected)
 	}
 }
 

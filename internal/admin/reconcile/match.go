@@ -13,7 +13,8 @@ import (
 // listedRequest is a valid element of a service's list.
 type listedRequest struct {
 	ProcessedRequest
-	bodyHash uint64
+	bodyHash  uint64
+	replyBody []byte
 }
 
 type requestID struct {
@@ -33,7 +34,8 @@ func (r *ProcessedRequest) Validate() error {
 	case r.Dismiss && r.Transaction == "":
 		return errors.New("dismiss requires transaction, the ID whose requests stay held")
 	}
-	return nil
+	_, err := r.decodeReply()
+	return err
 }
 
 // validateList omits repetitions, because a service may list each attempt.
@@ -45,7 +47,8 @@ func validateList(processed []ProcessedRequest) ([]*listedRequest, error) {
 			return nil, fmt.Errorf("processed request %d: %w", index+1, err)
 		}
 		request.Key, request.AssignTo = strings.ToLower(request.Key), strings.ToLower(request.AssignTo)
-		listed := &listedRequest{request, signing.HashRequest(request.Method, request.Path, request.Body)}
+		replyBody, _ := request.decodeReply() // Validate has checked it.
+		listed := &listedRequest{request, signing.HashRequest(request.Method, request.Path, request.Body), replyBody}
 		if first := byID[listed.getID()]; first != nil {
 			if !bytes.Equal(first.Reply, listed.Reply) || first.Status != listed.Status || first.AssignTo != listed.AssignTo || first.Dismiss != listed.Dismiss {
 				return nil, fmt.Errorf("the request with key %s is listed with different replies or decisions; keep the final one", listed.Key)
@@ -125,11 +128,8 @@ func matchRequests(list []*listedRequest, held []*reprisev1.UnresolvedRequest, r
 }
 
 func (r *listedRequest) newReply(held *reprisev1.UnresolvedRequest) *reprisev1.Resolution {
-	resolution := &reprisev1.Resolution{
+	return &reprisev1.Resolution{
 		TransactionId: held.TransactionId, Key: held.Key, Attempt: held.Attempt, Action: "reply", HttpStatus: r.Status, Headers: r.ReplyHeaders,
+		Reply: r.replyBody, IsVerbatim: r.ReplyEncoding != "",
 	}
-	if string(r.Reply) != "null" {
-		resolution.Reply = r.Reply
-	}
-	return resolution
 }

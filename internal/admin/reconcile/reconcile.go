@@ -39,6 +39,8 @@ type ProcessedRequest struct {
 	Path   string          `json:"path,omitempty"`
 	Body   json.RawMessage `json:"body,omitempty"`
 	Reply  json.RawMessage `json:"reply,omitempty"`
+	// ReplyEncoding is empty, or "text" or "base64" if Reply is a string that has the exact body.
+	ReplyEncoding string `json:"reply_encoding,omitempty"`
 	// Status is the HTTP status of the reply. Zero means 200.
 	Status uint32 `json:"status,omitempty"`
 	// ReplyHeaders are needed only if the program reads them.

@@ -48,7 +48,7 @@ func (s *ArchiveSource) ListOrphans(ctx context.Context, endpoint, temporaryDire
 
 // OrphanList collects the requests to one endpoint from the logs after a cut.
 type OrphanList struct {
-	// Requests has no Reply for a request whose fate only the service knows.
+	// Requests has no Reply for a request whose fate or result only the service knows.
 	Requests []reconcile.ProcessedRequest
 	// Aborts has a dismissed line for each transaction that the source has aborted. A client may have replaced it, so the release
 	// holds its requests. No request has the key of such a line.
@@ -100,10 +100,10 @@ func (l *OrphanList) AddEntry(entry *enginepb.Entry, result *engine.Result, areC
 			continue
 		}
 		request := &l.Requests[index]
-		request.Status, request.ReplyHeaders = uint32(choice.Number), httprequest.FromAttributes(choice.Attributes).ToMap()
-		request.Reply = json.RawMessage("null")
-		if len(choice.Value) > 0 {
-			request.Reply = signing.FormatBody(bytes.Clone(choice.Value))
+		request.ReplyHeaders = httprequest.FromAttributes(choice.Attributes).ToMap()
+		request.SetReply(uint32(choice.Number), choice.Value)
+		if engine.IsUnusableReply(choice) { // A release would refuse it.
+			request.Reply, request.ReplyEncoding = nil, ""
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (l *OrphanList) addRequest(t *engine.Transaction, pending *enginepb.Pending
 	// A program's retry keeps the key, and may change the rest. It replaces a request that has certainly had no effect.
 	indexes := l.indexesByKey[key]
 	position := slices.IndexFunc(indexes, func(index int) bool { return hashRequest(&l.Requests[index]) == hashRequest(&request) })
-	if position < 0 && len(indexes) == 1 && l.Requests[indexes[0]].Reply == nil && !l.hasOtherUnansweredRequest(t, pending) {
+	if position < 0 && len(indexes) == 1 && l.Requests[indexes[0]].Status == 0 && !l.hasOtherUnansweredRequest(t, pending) {
 		position, l.Requests[indexes[0]] = 0, request
 	} else if position < 0 {
 		position, l.indexesByKey[key], l.Requests = len(indexes), append(indexes, len(l.Requests)), append(l.Requests, request)

@@ -55,7 +55,7 @@ func ParseResolution(resolution *reprisev1.Resolution) (*enginepb.FetchResolutio
 		return nil, NewError("status", "%d is neither 2xx nor a final 4xx", status)
 	case action == "failed" && (status != 0 || len(reply) > 0) && !httpstatus.IsFinalRefusal(status):
 		return nil, NewError("status", "%d is not a final 4xx, which a failure with a status or a reply needs", status)
-	case action == "reply" && len(reply) > 0 && !jsontext.Value(reply).IsValid():
+	case action == "reply" && len(reply) > 0 && !resolution.IsVerbatim && !jsontext.Value(reply).IsValid():
 		return nil, NewError("reply", "it is not JSON in UTF-8 with unique member names")
 	}
 	return &enginepb.FetchResolution{

@@ -36,7 +36,7 @@ type Restoration struct {
 	ResumptionTime int64 `protobuf:"varint,10,opt,name=resumption_time,json=resumptionTime,proto3" json:"resumption_time,omitempty"`
 	// Root.history_sequence in the backup.
 	HistorySequence uint64 `protobuf:"varint,7,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
-	// The restorations of the source cluster, oldest first, with only the fields above.
+	// The restorations of the source cluster, oldest first, with only the fields above, is_exact and source_stop_time.
 	Predecessors []*Restoration `protobuf:"bytes,11,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	// Ordered by name.
 	HeldEndpoints []*HeldEndpoint `protobuf:"bytes,21,rep,name=held_endpoints,json=heldEndpoints,proto3" json:"held_endpoints,omitempty"`

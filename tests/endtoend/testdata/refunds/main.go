@@ -17,6 +17,8 @@ var (
 	wire    = reprise.NewEndpoint[payout, int64]("wire")
 	methods = reprise.NewChannel[string]("methods")
 	ledger  = reprise.NewCounter("ledger")
+
+	uncheckedBank = reprise.NewEndpoint[payout, struct{}]("bank")
 )
 
 // settleJob credits the ledger's key job once for each message. After "stage" it awaits another.
@@ -50,6 +52,15 @@ func settleJob(tx *reprise.Tx, job string) (result struct{}, err error) {
 
 func wireJob(tx *reprise.Tx, job string) (int64, error) { return wire.Fetch(tx, payout{job}) }
 
+// getRefusalBody ignores the body of a successful reply.
+func getRefusalBody(tx *reprise.Tx, job string) ([]byte, error) {
+	_, err := uncheckedBank.Fetch(tx, payout{job})
+	if refusal, isRefused := errors.AsType[*reprise.StatusError](err); isRefused {
+		return refusal.Body, nil
+	}
+	return nil, err
+}
+
 func main() {
-	reprise.Serve(reprise.NewProgram("settle", settleJob), reprise.NewProgram("wire", wireJob))
+	reprise.Serve(reprise.NewProgram("settle", settleJob), reprise.NewProgram("wire", wireJob), reprise.NewProgram("refusal", getRefusalBody))
 }
