@@ -637,6 +637,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [The upgrade's test accepted an abort after a lost reply](upgrade-test-accepted-an-abort.md)
 - [`restore orphans` altered the recorded replies](orphans-altered-replies.md)
 - [`cluster upgrade` knew no format version after a drain](version-unknown-after-a-drain.md)
+- [A leader's wrong clock defeated the safeguards of a seal](seal-trusted-one-clock.md)
 - [`restore orphans` gave a retry's reply to the first attempt](orphan-with-the-wrong-body.md)
 - [An abandoned growth blocked the next one](abandoned-growth-blocked-the-next.md)
 - [Requests for a failed group filled a node's pool](failed-group-fills-the-request-pool.md)

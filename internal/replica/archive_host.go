@@ -36,6 +36,7 @@ type archiveHost struct {
 	statuses          *peerStatuses
 	record            *archiveRecord
 	broadcastStatus   func()
+	estimateTime      func() int64
 
 	lease *platform.Lease
 	// archiver is nil if url is empty, or has caused openFailure.
@@ -65,6 +66,8 @@ func newArchiveHost(
 	}
 	return h
 }
+
+func (h *archiveHost) EstimateTime() int64 { return h.estimateTime() }
 
 // followConfiguration sees only committed configurations, because no entry with one is applied early.
 func (h *archiveHost) followConfiguration() {

@@ -224,7 +224,7 @@ func (r *Replica) createComponents(env environment, record *archiveRecord) {
 	})
 	r.replicator = newExecutableReplicator(env, r.executables, r.machine, r.statuses, r.divergence, r.leadership)
 	r.archive = newArchiveHost(env, config, r.consensus, r.machine, r.history, r.executables, r.peers, r.leadership, r.statuses, record)
-	r.archive.broadcastStatus = r.broadcastStatus
+	r.archive.broadcastStatus, r.archive.estimateTime = r.broadcastStatus, r.estimateTime
 	r.configuration = newConfigurationManager(env, clusterid.GetOrigin(r.config.ClusterID), r.machine, r.history, r.statuses, r.leadership)
 	r.configuration.keepArchive = r.archive.keepUntilDetached
 	r.configuration.setFile(config.Endpoints, config.Fingerprints, config.Settings, config.Archive)

@@ -34,6 +34,8 @@ const (
 // Host is the replica around an Archiver. Its methods are called on the loop.
 type Host interface {
 	IsLeading() bool
+	// EstimateTime returns the time of the group's clocks in microseconds. That of this node may be wrong.
+	EstimateTime() int64
 	// ListExecutables returns those that the applied state needs.
 	ListExecutables() []Executable
 	// GetSnapshot returns the latest snapshot. Its Point is nil if there is none.
@@ -198,7 +200,8 @@ func (a *Archiver) startUpload(points []*Point) {
 	startTime, wallTime := a.Loop.Now(), a.Loop.WallTime()
 	request := appendRequest{
 		archivedIndex: a.archivedIndex, points: slices.Clone(points), executables: a.Host.ListExecutables(),
-		bypassesCut: a.cut.getStallDuration(startTime) >= bypassDelay, uploadTime: wallTime.UnixMicro(), storedIndexes: slices.Clone(a.cut.storedIndexes),
+		bypassesCut: a.cut.getStallDuration(startTime) >= bypassDelay, storedIndexes: slices.Clone(a.cut.storedIndexes),
+		uploadTime: max(a.Host.EstimateTime(), getLast(points).Time),
 	}
 	// Retention may have freed the sequence after an older tail.
 	if startTime-a.tailTime < LeaseDuration {

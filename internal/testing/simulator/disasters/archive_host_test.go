@@ -75,6 +75,8 @@ type archiveHost struct {
 	// A job runs with the probability of 1 in slowness per round, and its completion in a later round.
 	jobs     []func()
 	slowness int
+	// clockOffset is the error of the wall clock.
+	clockOffset time.Duration
 	// A group without a majority has no leader, but a survivor uploads unless isDestroyed is set.
 	hasNoMajority, isDestroyed, isStoreUnreachable bool
 }
@@ -125,7 +127,8 @@ func (h *archiveHost) maySend(key string) bool {
 }
 
 func (h *archiveHost) Now() time.Duration  { return time.Duration(h.cluster.time) * time.Microsecond }
-func (h *archiveHost) WallTime() time.Time { return time.UnixMicro(h.cluster.time) }
+func (h *archiveHost) WallTime() time.Time { return time.UnixMicro(h.cluster.time).Add(h.clockOffset) }
+func (h *archiveHost) EstimateTime() int64 { return h.cluster.time }
 func (h *archiveHost) Random() *rand.Rand  { return h.cluster.random }
 
 func (h *archiveHost) Submit(_ platform.Queue, job func() func()) {

@@ -146,6 +146,22 @@ func startDrill(t *testing.T, random *rand.Rand) (d *drill, jobs []string) {
 	return d, jobs
 }
 
+func TestUploadTimeIgnoresTheWrongClockOfALeader(t *testing.T) {
+	for _, offset := range []time.Duration{-2 * time.Minute, time.Hour} {
+		d, _ := startDrill(t, rand.New(rand.NewPCG(0, 1)))
+		for _, g := range d.groups {
+			g.host.clockOffset = offset
+		}
+		startTime := d.time
+		d.runLoad(2 * time.Second)
+		cut, err := archive.SelectCut(d.store, d.sealArchive(0))
+		testkit.RequireNoError(t, err)
+		if cut.LastUploadTime <= startTime || cut.LastUploadTime > d.time {
+			t.Errorf("with the clock offset %v, the last upload has the time %d, expected %d to %d", offset, cut.LastUploadTime, startTime, d.time)
+		}
+	}
+}
+
 func (d *drill) drawHost() *archiveHost { return d.groups[d.random.IntN(groupCount)].host }
 
 func (d *drill) cutOffStore() {
