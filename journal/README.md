@@ -266,6 +266,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A branch deadlock from format version 3 outlasted the raise](branch-deadlock-across-the-raise.md)
 - [A bulk cancellation stalled other clients](bulk-cancellation-backlog.md)
 - [A burst of sleeps or TTLs delays other timers](burst-of-timers.md)
+- [`Cancel` aborted a paid transaction of an earlier SDK](cancel-of-an-earlier-sdk.md)
 - [Cancel never ended a loop of stages, and lost its subject](cancel-of-stage-loop.md)
 - [Cancel overtook a message that moved](cancel-overtakes-moved-message.md)
 - [A cancellation reported an unknown outcome that it knew](cancellation-after-lost-answer.md)

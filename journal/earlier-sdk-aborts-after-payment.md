@@ -13,7 +13,7 @@ so it shows the required members and each number that was `null`. A faulty reply
 
 A second independent test passed the first check with a nested job, a number with the option `string`, and an ignored `1e999`. `verify` also took the prefix for a conversion. All four are fixed.
 
-**Rejected.** Refusing `Cancel` too. Such a program cannot permit it, and a converted request [counts as having effects](../docs/upgrade.md#data-of-earlier-releases) unless every endpoint is read-only, so every contract with a quote would refuse it.
+**Rejected at first,** and [done later](cancel-of-an-earlier-sdk.md). Refusing `Cancel` too. Such a program cannot permit it, and a converted request [counts as having effects](../docs/upgrade.md#data-of-earlier-releases) unless every endpoint is read-only, so every contract with a quote would refuse it.
 
 **What remains.** Worker protocol 1 reports no readings, so that proof holds for it. A number with `omitempty` is absent from a reading, so `null` for it stays 0, and a missing slice or map equals a missing pointer.
 

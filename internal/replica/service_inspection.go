@@ -100,7 +100,7 @@ func (i *Inspector) CopyHome(id string, done func(*HomeCopy, *request.Error)) {
 		home.Open, home.Number = i.machine.state.CopyTransaction(number), number
 		home.Deployment = i.copyDeployments()[home.Open.Deployment]
 		t := i.machine.state.FindTransaction(number)
-		home.CancellationWaits, home.IsProtected = t.GetCancellationWaits(), t.IsProtected()
+		home.CancellationWaits, home.IsProtected = t.GetCancellationWaits(), i.machine.state.IsProtected(t)
 		home.SentRequests = i.machine.state.ListSentRequests(t)
 		home.Fetches = map[uint32]fetches.Progress{}
 		for _, pending := range t.Pending {

@@ -306,7 +306,7 @@ var releaseCases = []releaseCase{
 			r.suspendScript("@payment", "fetch non-idempotent now; select channel:#unused", "message")
 		},
 		resume: func(r *caseRun) {
-			if r.recording.FormatVersion < 5 {
+			if r.isReference && r.recording.FormatVersion < 5 {
 				r.cancelTransaction("@payment")
 				return
 			}

@@ -72,9 +72,10 @@ func TestEarlierSDKIsHeldAfterAPayment(t *testing.T) {
 			}
 			c.requireCommand(true, "Resolved 1 of 1", "tx", "resolve", "lost", "--reply", `{"price":8}`)
 			c.checkFetchResult("lost", "price 8")
-			c.requireCommand(true, "", "tx", "cancel", "panic")
-			if cancelled := c.waitForEndOrHold("panic"); cancelled.ErrorCode != abortcode.Cancelled || len(cancelled.SentRequests) != 1 {
-				t.Errorf("the outcome is %+v, expected a cancellation that lists the payment", cancelled)
+			c.requireCommand(false, "failed_precondition", "tx", "cancel", "panic")
+			c.requireCommand(true, "", "tx", "terminate", "panic")
+			if terminated := c.waitForEndOrHold("panic"); terminated.ErrorCode != abortcode.Terminated || len(terminated.SentRequests) != 1 {
+				t.Errorf("the outcome is %+v, expected a termination that lists the payment", terminated)
 			}
 		})
 	}

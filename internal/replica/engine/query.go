@@ -343,6 +343,9 @@ func (s *State) PredatesAllowAbort(deployment uint32) bool {
 	return s.catalog.PredatesAllowAbort(deployment)
 }
 
+// IsProtected is [home.State.IsProtected].
+func (s *State) IsProtected(t *Transaction) bool { return s.home.IsProtected(t) }
+
 // AwaitsUncheckedReply is [home.State.AwaitsUncheckedReply].
 func (s *State) AwaitsUncheckedReply(t *Transaction, migration *enginepb.Migration) bool {
 	return s.home.AwaitsUncheckedReply(t, migration)

@@ -48,7 +48,7 @@ func requireNoAcknowledgment(x *index, e *Evaluation, fault *record.Fault) {
 	for _, write := range x.Writes {
 		if isWithoutMajority(write.Call, fault) && x.isWriteForGroup(write, fault.Group) {
 			t := x.byID[write.ID]
-			reportsCommit := isRefusedAsTooLate(write) && t != nil && !t.mayRefuseCancellation()
+			reportsCommit := isRefusedAsTooLate(write) && t != nil && !x.mayRefuseCancellation(t)
 			isRepetition := (write.IsRepetition() || reportsCommit) && x.mayPredate(write, fault.From)
 			e.require(!write.IsAcknowledged() && !reportsCommit || write.Received > fault.To || isRepetition,
 				"%s %s was answered as %s in %+v during %+v", write.Kind, write.ID, write.Answer, write.Call, fault)

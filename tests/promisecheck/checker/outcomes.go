@@ -132,7 +132,7 @@ func isRefusedAsTooLate(write *record.Write) bool {
 // does so only after its wait for a message, and then is never cancelled.
 func (x *index) mayBeTooLate(cancel *record.Write) bool {
 	t := x.byID[cancel.ID]
-	return t != nil && (t.mayRefuseCancellation() || t.mayHaveCommittedBy(cancel.Received)) &&
+	return t != nil && (x.mayRefuseCancellation(t) || t.mayHaveCommittedBy(cancel.Received)) &&
 		t.getEarliestResumption() <= cancel.Received && t.getCode() != "cancelled"
 }
 
@@ -162,8 +162,8 @@ func checkDisabledCancellations(x *index, e *Evaluation) {
 }
 
 // mayRefuseCancellation reports whether t can refuse a cancellation while it is open.
-func (t *transaction) mayRefuseCancellation() bool {
-	return t.start.Input.DisablesCancellation || t.start.Input.ForbidsAbort
+func (x *index) mayRefuseCancellation(t *transaction) bool {
+	return t.start.Input.DisablesCancellation || t.start.Input.ForbidsAbort || x.mayFetchWithEarlierSDK(t)
 }
 
 // checkAbortsAfterRequests requires that an abort lists each request that the feed may have processed, and that a
@@ -179,7 +179,7 @@ func checkAbortsAfterRequests(x *index, e *Evaluation) {
 			}
 			e.require(slices.Contains(t.outcome.SentKeys, fetch.IdempotencyKey),
 				"%s aborted with %s, and does not list its request %s", t.id, t.getCode(), fetch.IdempotencyKey)
-			if t.start.Input.ForbidsAbort && t.getCode() == "cancelled" {
+			if (t.start.Input.ForbidsAbort || x.endsWithEarlierSDK(t)) && t.getCode() == "cancelled" {
 				e.addViolation("%s was cancelled after its request at %v, although it allows no abort", t.id, fetch.Received)
 			}
 		}

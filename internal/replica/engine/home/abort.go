@@ -24,24 +24,18 @@ import (
 //     failure holds it, and its default deadline does not abort it.
 //  3. Any other deadline that follows such a request begins a cancellation, so the program commits if it returns.
 //
-// An SDK that predates AllowAbort gets rule 2 too, except that Cancel aborts, because its programs cannot permit that.
-//
 // The program's own errors, a replay mismatch and Terminate always abort. ListSentRequests reports the requests.
 
-// AllowsAbort reports whether Cancel may abort t after a request with effects. The program has then called AllowAbort
-// or StartOnAbort, or its SDK predates both.
-func (t *Transaction) AllowsAbort() bool { return !t.ForbidsAbort || t.FollowUp != nil }
-
 // IsProtected reports whether t refuses Cancel. An attempt in flight, or a request that a restore holds, decides nothing yet.
-func (t *Transaction) IsProtected() bool {
-	return !t.AllowsAbort() && (len(t.SentRequests) > 0 || slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+func (s *State) IsProtected(t *Transaction) bool {
+	return s.forbidsAutomaticAbort(t) && (len(t.SentRequests) > 0 || slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
 		return pending.Fetch.GetMayBeProcessed() && !isHeldByRestore(pending)
 	}))
 }
 
 // forbidsAutomaticAbort is true unless the program has called AllowAbort or StartOnAbort. It requires that t has issued a fetch.
 func (s *State) forbidsAutomaticAbort(t *Transaction) bool {
-	return !t.AllowsAbort() || t.FollowUp == nil && s.catalog.PredatesAllowAbort(t.Deployment)
+	return t.FollowUp == nil && (t.ForbidsAbort || s.catalog.PredatesAllowAbort(t.Deployment))
 }
 
 // mustHoldOnFailure reports whether rule 1 or 2 forbids an automatic abort of t.

@@ -92,7 +92,7 @@ func (s *State) GetCancelStatus(id string) (status CancelStatus, isOpen bool) {
 		return CancelNotOpen, true
 	case t.CancellationDisabled:
 		return CancelDisabled, true
-	case t.Cancellation.GetIsRequested(), t.Phase == phaseFinished && !t.IsProtected():
+	case t.Cancellation.GetIsRequested(), t.Phase == phaseFinished && !s.IsProtected(t):
 		return CancelPending, true
 	}
 	return CancelProtected, true
@@ -108,7 +108,7 @@ func (s *State) requestCancellation(id string, onAccept func(*Transaction)) Canc
 		return CancelNotOpen
 	case t.CancellationDisabled:
 		return CancelDisabled
-	case t.IsProtected():
+	case s.IsProtected(t):
 		return CancelProtected
 	case t.Phase == phaseFinished && !t.Ending.HasContinuation:
 		return CancelJoined
@@ -252,7 +252,7 @@ func (s *State) observeChoice(t *Transaction, pending *enginepb.PendingOperation
 // decideCancellation ends the cancellation of t if it is refused, and aborts t if that can only wait.
 func (s *State) decideCancellation(t *Transaction) {
 	c := t.Cancellation
-	c.IsRequested = c.IsRequested && !t.CancellationDisabled && !t.IsProtected()
+	c.IsRequested = c.IsRequested && !t.CancellationDisabled && !s.IsProtected(t)
 	switch {
 	case !c.IsRequested && !s.isBoundByDeadline(t):
 		s.deleteCancellation(t)

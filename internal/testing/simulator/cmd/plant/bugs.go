@@ -247,7 +247,7 @@ var bugs = []bug{
 		"issued.Kind == progress.OperationFetch &&",
 		"false &&"},
 	{"cancel-after-payment", "replica/engine/home/cancellation.go",
-		" && !t.CancellationDisabled && !t.IsProtected()",
+		" && !t.CancellationDisabled && !s.IsProtected(t)",
 		" && !t.CancellationDisabled"},
 	{"deadline-during-payment", "replica/engine/home/abort.go",
 		"len(t.SentRequests) == 0 && !t.HasUnresolvedRequest()",
