@@ -476,6 +476,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A repeated rollback reactivated the faulty release](repeated-rollback.md)
 - [A start that is repeated after a restore sends its request again](repeated-start-after-restore.md)
 - [A late repeated start paid twice after the restore of an older backup](repeated-start-after-version-3-restore.md)
+- [A repeated step passed on the follow-up of its committed stage](repeated-step-kept-a-follow-up.md)
 - [Fault tests that were changed after they failed](replaced-fault-tests.md)
 - [A map value that derived from a lost one was served as right](replaced-keys-were-not-quarantined.md)
 - [A replacement key had been processed](replacement-key-was-processed.md)

@@ -2,11 +2,13 @@ package endtoend
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 )
 
 func TestLoopsOfStagesAndFollowUps(t *testing.T) {
@@ -15,6 +17,7 @@ func TestLoopsOfStagesAndFollowUps(t *testing.T) {
 	c.checkCancellationBehindProofs()
 	c.checkCancellationWithReturnedProof()
 	c.checkCrashOfNextStage()
+	c.checkCrashOfFirstStage()
 	c.checkMigrationOfRetries()
 }
 
@@ -45,6 +48,19 @@ func (c stageCluster) checkCrashOfNextStage() {
 	c.startTransaction("crashing", "crash", nil)
 	if stage := c.requireOutcome("crashing", abortcode.WorkerCrash).Stage; stage != 2 {
 		c.Errorf("the crash aborts stage %d, expected 2", stage)
+	}
+}
+
+// A repetition without the look-ahead could succeed, and would then pass on the follow-up of the committed stage.
+func (c stageCluster) checkCrashOfFirstStage() {
+	c.startTransaction("crashing-first", "crash", nil)
+	c.requireOutcome("crashing-first", abortcode.WorkerCrash)
+	for id, isRepetitionExpected := range map[string]bool{"crashing-first": false, keyspace.NewStageID("crashing", 1): true} {
+		description, err := c.client.DescribeTransaction(c.ctx, id)
+		c.requireNoError(err)
+		if isRepeated := strings.Contains(description.String(), "is repeated"); isRepeated != isRepetitionExpected {
+			c.Errorf("isRepeated is %t for the step of %s, expected %t: %v", isRepeated, id, isRepetitionExpected, description)
+		}
 	}
 }
 

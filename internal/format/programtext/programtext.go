@@ -181,7 +181,7 @@ func formatEffectAt(completion *programpb.Completion, index int) string {
 // FormatChoice describes a recorded answer, or a marker.
 func FormatChoice(choice *programpb.Choice) string {
 	if choice.SkippedPatch == LookAheadPatch {
-		return "a step has exhausted its worker, and is repeated without the first step of the next stage"
+		return "the first step of the next stage has exhausted its worker, so the last of this one is repeated without it"
 	}
 	if choice.SkippedPatch != "" {
 		return fmt.Sprintf("the patch %q is skipped, because the transaction had passed it before its migration", choice.SkippedPatch)

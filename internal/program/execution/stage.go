@@ -107,6 +107,9 @@ func (e *Execution) findNextFollowUp(kept []*programpb.Effect) (followUp *progra
 	}
 	marker := &programpb.Choice{StageStart: &programpb.StageStart{CommittedStageCount: e.stage.committedCount + 1, Reservations: kept}}
 	w.lookAheadCount.Add(1)
+	if w.onLookAhead != nil {
+		w.onLookAhead()
+	}
 	result := w.nestedRuntime.Execute(&programpb.Task{
 		TransactionId: e.transactionID, Name: continuation.Program, Input: continuation.Value, Record: protocol.AppendElement(nil, marker),
 	})
@@ -122,6 +125,9 @@ func (e *Execution) findNextFollowUp(kept []*programpb.Effect) (followUp *progra
 
 // GetLookAheadCount returns how many tasks have gone on to the first step of a next stage. It is safe for concurrent use.
 func (r *Runtime) GetLookAheadCount() uint64 { return r.workspace.lookAheadCount.Load() }
+
+// SetLookAheadHandler has onLookAhead called before each such step.
+func (r *Runtime) SetLookAheadHandler(onLookAhead func()) { r.workspace.onLookAhead = onLookAhead }
 
 // checkInheritedFollowUp returns an error if a migration would move the transaction away from the program of its follow-up.
 func (e *Execution) checkInheritedFollowUp() error {

@@ -23,6 +23,7 @@ type workspace struct {
 	isNested      bool
 	// lookAheadCount counts the tasks of nestedRuntime.
 	lookAheadCount atomic.Uint64
+	onLookAhead    func()
 	// shortExecution serves every task whose record is too short for the cache.
 	shortExecution Execution
 	// shortBuffer is its initial freeBuffer. strings serves it and the validation of messages.

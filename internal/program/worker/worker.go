@@ -64,6 +64,9 @@ func Serve(programRuntime *execution.Runtime) int {
 	}
 	runtime.GOMAXPROCS(1) // The watchdog tells a blocked task from a busy one by the run queue of one P.
 	w := &worker{runtime: programRuntime, responses: openResponsePipe(), batchStarted: make(chan struct{}, 1)}
+	if settings.ReportsLookAhead {
+		programRuntime.SetLookAheadHandler(w.reportLookAhead)
+	}
 	go newWatchdog(w, *settings).watchTasks()
 	// The caller may be locked to the main thread, where it cannot share coroutines.
 	ended := make(chan error)
@@ -164,6 +167,14 @@ func (w *worker) addResult(result *programpb.TaskResult) {
 	if w.pendingCount == 0 || w.unbuffered || len(w.results) > maxBufferedResultBytes {
 		w.flushResultsLocked()
 	}
+}
+
+// reportLookAhead first returns the garbage of the stage that has ended, which must not count against the next.
+func (w *worker) reportLookAhead() {
+	debug.FreeOSMemory()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.writeFrame(protocol.BeginFrame(nil, protocol.KindLookAhead))
 }
 
 func (w *worker) flushResultsLocked() {

@@ -79,6 +79,7 @@ func (c Config) getSettings(isSingleTask bool) protocol.Settings {
 	settings := protocol.Settings{TimeLimit: c.CPULimit, MemoryLimitBytes: c.MemoryLimitBytes, StackLimitBytes: c.StackLimitBytes}
 	// A task may repeat all earlier steps of its transaction. Their sum must isolate it, but must not fail it.
 	settings.IsTimeLimitPerStep = isSingleTask
+	settings.ReportsLookAhead = isSingleTask
 	if !isSingleTask {
 		settings.TimeLimit /= sharedTimeDivisor
 	}

@@ -45,6 +45,8 @@ type process struct {
 	responses     *bufio.Reader
 	responseTimes timedReader
 	output        *outputMonitor
+	// isInLookAhead is set from a protocol.KindLookAhead until the next result.
+	isInLookAhead bool
 	// pendingWriteCount counts the goroutines of writeFrame that still use their frame.
 	pendingWriteCount atomic.Int32
 	// exited is closed once the process has been reaped and its output has been read.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
 
@@ -144,7 +145,11 @@ func (p *Pool) runWorker(ctx context.Context, w *worker) {
 	}
 	p.handleManifest(w, child, manifest)
 	failure, err := p.readResults(w, child)
-	p.handleExit(w, child.waitForExit(failure, err))
+	exit := child.waitForExit(failure, err)
+	if exit.failure != nil && child.isInLookAhead {
+		exit.failure.FailureMessage += programtext.LookAheadSuffix
+	}
+	p.handleExit(w, exit)
 }
 
 // startProcess starts the process of w and reads its manifest.
@@ -182,11 +187,14 @@ func (p *Pool) readResults(w *worker, child *process) (*programpb.TaskResult, er
 		case protocol.KindResults:
 			results, err := decodeResults(body)
 			if err == nil {
+				child.isInLookAhead = child.isInLookAhead && len(results) == 0
 				err = p.handleResults(w, results)
 			}
 			if err != nil {
 				return nil, err
 			}
+		case protocol.KindLookAhead:
+			child.isInLookAhead = true
 		case protocol.KindFailure:
 			failure := &programpb.TaskResult{}
 			if err := failure.UnmarshalVT(body); err != nil {

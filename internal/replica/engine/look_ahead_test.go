@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,13 +9,13 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/program/execution"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// findCompensatedStage terminates a transaction between its two stages, and returns the stage whose follow-up runs. With hasFailure,
-// the last step of the first stage exhausts its workers once.
-func findCompensatedStage(t *testing.T, hasFailure bool) (compensatedStage int) {
+// findCompensatedStage terminates a transaction between its two stages, and returns the stage whose follow-up runs. Unless failure is nil,
+// the last step of the first stage ends with it once.
+func findCompensatedStage(t *testing.T, failure *enginepb.Failure) (compensatedStage int, hasCommittedStage bool) {
 	c := newCluster(t, 1)
 	c.runtime = execution.NewRuntime(reprise.NewProgram("stages", func(tx *reprise.Tx, _ struct{}) (int, error) {
 		tx.StartOnAbort(reprise.FollowUp{Program: "compensate", Input: tx.GetStage()})
@@ -30,25 +29,32 @@ func findCompensatedStage(t *testing.T, hasFailure bool) (compensatedStage int) 
 	c.runUntilIdle()
 	c.time += second
 	c.runRound()
-	if hasFailure {
-		c.next[0].Steps[0].Failure = &enginepb.Failure{Code: abortcode.CPULimit}
-	}
-	for c.outcomes[keyspace.NewStageID("id", 1)] == "" {
+	c.next[0].Steps[0].Failure = failure
+	for c.outcomes[keyspace.NewStageID("id", 1)]+c.outcomes["id"] == "" {
 		c.runRound()
 	}
-	c.next[0].Steps, c.next[0].Terminations = slices.Delete(c.next[0].Steps, 0, 1), []string{"id"}
+	hasCommittedStage = c.outcomes["id"] == ""
+	if hasCommittedStage {
+		c.next[0].Steps, c.next[0].Terminations = slices.Delete(c.next[0].Steps, 0, 1), []string{"id"}
+	}
 	c.runUntilIdle()
 	c.requireOutcome(keyspace.NewFollowUpID("id"), "committed")
-	return compensatedStage
+	return compensatedStage, hasCommittedStage
 }
 
-func TestKnownIssueRepeatedStepLeavesTheFollowUpOfACommittedStage(t *testing.T) {
-	if stage := findCompensatedStage(t, false); stage != 2 {
-		t.Fatalf("without a failure, stage %d is compensated, expected 2", stage)
+func TestFailedStepLeavesNoFollowUpOfACommittedStage(t *testing.T) {
+	for name, test := range map[string]struct {
+		failure          *enginepb.Failure
+		compensatedStage int
+		isCommitExpected bool
+	}{
+		"no failure":             {nil, 2, true},
+		"failure of first stage": {&enginepb.Failure{Code: abortcode.CPULimit}, 1, false},
+		// The second stage has failed before its call of StartOnAbort.
+		"failure of second stage": {&enginepb.Failure{Code: abortcode.CPULimit, Message: programtext.LookAheadSuffix}, 1, true},
+	} {
+		if stage, hasCommitted := findCompensatedStage(t, test.failure); stage != test.compensatedStage || hasCommitted != test.isCommitExpected {
+			t.Errorf("%s: stage %d is compensated and hasCommitted is %t, expected %d and %t", name, stage, hasCommitted, test.compensatedStage, test.isCommitExpected)
+		}
 	}
-	var violation error
-	if findCompensatedStage(t, true) == 1 {
-		violation = errors.New("the follow-up of the committed stage runs")
-	}
-	testkit.ExpectFailure(t, violation)
 }

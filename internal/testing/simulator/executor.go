@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
@@ -200,6 +201,7 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 	if task.Kind != programpb.TaskKind_TASK_KIND_STEP {
 		return c.runtimes.getRuntime(version).Execute(task)
 	}
+	lookAheadCount := c.runtimes.getRuntime(version).GetLookAheadCount()
 	result, fault := c.runtimes.getRuntime(version).Execute(task), checker.NoExecutionFault
 	removeStack(result)
 	isRepeated := c.WorkerFaults.repeatedID == task.TransactionId
@@ -212,6 +214,9 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 			c.WorkerFaults.repeatedID = strings.Clone(task.TransactionId)
 		}
 		result, fault = &programpb.TaskResult{FailureCode: abortcode.CPULimit, FailureMessage: "simulated"}, checker.ExhaustedWorker
+		if c.runtimes.getRuntime(version).GetLookAheadCount() != lookAheadCount {
+			result.FailureMessage += programtext.LookAheadSuffix
+		}
 	} else if node.ExecutionAlteration != NoAlteration {
 		if altered := e.runAltered(task, result); !bytes.Equal(altered.Step, result.Step) {
 			fault = checker.AlteredExecution

@@ -55,6 +55,8 @@ const (
 	// KindFailure holds a programpb.TaskResult with a failure code. The first task without a result
 	// has exceeded the Settings, and the worker exits.
 	KindFailure
+	// KindLookAhead has no body. The first task without a result goes on to the first step of a next stage.
+	KindLookAhead
 )
 
 const (

@@ -16,6 +16,8 @@ type Settings struct {
 	StackLimitBytes  int           `json:"stack_limit_bytes"`
 	// IsTimeLimitPerStep restarts both times at each delivered choice.
 	IsTimeLimitPerStep bool `json:"is_time_limit_per_step,omitempty"`
+	// ReportsLookAhead requests KindLookAhead, which an earlier node does not know.
+	ReportsLookAhead bool `json:"reports_look_ahead,omitempty"`
 	// AddressSpaceCutBytes lowers the limit of the address space, which stays far above MemoryLimitBytes.
 	AddressSpaceCutBytes int64 `json:"address_space_cut_bytes,omitempty"`
 }

@@ -2,10 +2,8 @@ package home
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
-	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
@@ -75,13 +73,11 @@ func (s *State) inheritConsumedMessages(t, next *Transaction) {
 	}
 }
 
-// workerFailureCodes are those of a step that has exhausted or ended its worker.
-var workerFailureCodes = []string{abortcode.CPULimit, abortcode.MemoryLimit, abortcode.StackOverflow, abortcode.WorkerCrash}
-
 // retryWithoutLookAhead reports whether it repeats a failed step. The last step of a stage with a follow-up includes the first of
-// the next stage, whose failure must not prevent the commit.
+// the next stage, whose failure must not prevent the commit. That stage has then failed before it has named a follow-up, so it inherits
+// the present one. Any other failure is final, because a repetition that succeeded would pass on that follow-up without this reason.
 func (s *State) retryWithoutLookAhead(t *Transaction, failure *enginepb.Failure) bool {
-	if t.FollowUp == nil || !slices.Contains(workerFailureCodes, failure.Code) {
+	if t.FollowUp == nil || !programtext.IsLookAheadFailure(failure.Message) {
 		return false
 	}
 	for reader := wire.NewReader(t.Record); reader.Next(); {

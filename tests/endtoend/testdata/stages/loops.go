@@ -42,12 +42,14 @@ func amend(tx *reprise.Tx, _ struct{}) (int, error) {
 	return tx.GetStage(), tx.Continue("amend", nil)
 }
 
-// crash ends its worker in the second stage.
+// crash ends its worker at the beginning of the second stage, or with the ID "crashing-first" at the end of the first.
 func crash(tx *reprise.Tx, _ struct{}) (int, error) {
-	if tx.GetStage() == 2 {
+	if tx.GetStage() == 1 {
+		tx.StartOnAbort(reprise.FollowUp{Program: "deposit", Input: 1})
+	}
+	if tx.GetStage() == 2 || tx.ID() == "crashing-first" {
 		os.Exit(1) //reprise:ignore
 	}
-	tx.StartOnAbort(reprise.FollowUp{Program: "deposit", Input: 1})
 	return 1, tx.Continue("crash", nil)
 }
 
