@@ -15,7 +15,9 @@ A recorded reply has skipped them for good, so both a pending and a recorded fet
 
 A third test recorded such a reply while another branch held the transaction, so that the source never read it. The choice now says that it is unchecked, at three bytes per reply of that type.
 
-**Not changed.** An undecodable reply that was recorded under `AllowAbort`, but is still unread, reaches a target without it. The source would abort in the same way, so a refusal would save nothing.
+**An unread reply.** A fourth test recorded an undecodable reply under `AllowAbort` during a pause. A target without that call got the error, and aborted. That was left at first, because the source would abort too.
+But the target may handle errors on the promise that this one never occurs. The migration is now refused if an unread answer is lost or the target cannot decode it (`TestMigrationDoesNotRemoveAllowAbortBeforeAnUnusableReplyIsRead`).
+Refusing for every unread reply would have kept a held transaction from its correction.
 
 **Not reproduced.** By reading, a migration to a stricter reply type between the check of a reply and its entry has the same effect.
 

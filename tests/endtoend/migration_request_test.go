@@ -1,8 +1,11 @@
 package endtoend
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -25,12 +28,64 @@ func TestMigrationDoesNotRemoveAllowAbortDuringAPayment(t *testing.T) {
 		GroupCount: 1, Endpoints: map[string]topology.Endpoint{"bank": {URL: server.URL, Timeout: topology.Duration(time.Minute)}},
 	})
 	defer close(bank.repliesOpen)
-	allowing := filepath.Join(t.TempDir(), "allowing")
-	h.requireNoError(exec.CommandContext(h.ctx, "go", "build", "-o", allowing, "-ldflags=-X main.variant=allowing", "./testdata/aborts").Run())
-	h.requireCommand(true, "", "deploy", allowing)
+	h.deployAllowingVariant()
 	h.startTransaction("payment", "pay-for-receipt", nil)
 	bank.waitForKey(h, "payment")
 	h.requireCommand(false, "a request with effects is in flight", "deploy", "./testdata/aborts", "--migrate")
+}
+
+func (h *harness) deployAllowingVariant() (deploymentID string) {
+	allowing := filepath.Join(h.TempDir(), "allowing")
+	h.requireNoError(exec.CommandContext(h.ctx, "go", "build", "-o", allowing, "-ldflags=-X main.variant=allowing", "./testdata/aborts").Run())
+	h.requireCommand(true, "", "deploy", allowing)
+	executable, err := os.ReadFile(allowing)
+	h.requireNoError(err)
+	return fmt.Sprintf("%x", sha256.Sum256(executable))
+}
+
+func TestMigrationDoesNotRemoveAllowAbortBeforeAnUnusableReplyIsRead(t *testing.T) {
+	t.Parallel()
+	isPaused, scripts := make(chan struct{}), map[string][]http.HandlerFunc{}
+	for id, reply := range map[string]http.HandlerFunc{
+		"valid": newReply(http.StatusOK, "7"), "undecodable": newReply(http.StatusOK, `"text"`),
+		"lost": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+	} {
+		scripts[id] = []http.HandlerFunc{func(response http.ResponseWriter, request *http.Request) {
+			select {
+			case <-isPaused:
+				reply(response, request)
+			case <-request.Context().Done():
+			}
+		}}
+	}
+	bank := newScriptedService(scripts)
+	server := httptest.NewServer(bank)
+	t.Cleanup(server.Close)
+	h := startCluster(t, localcluster.Config{
+		GroupCount: 1, Endpoints: map[string]topology.Endpoint{"bank": {URL: server.URL, Timeout: topology.Duration(time.Minute)}},
+	})
+	allowingID := h.deployAllowingVariant()
+	for id := range scripts {
+		h.startTransaction(id, "pay-for-receipt", nil)
+		h.waitUntil("the bank has the request of "+id, func() bool { return len(bank.getRequestTimes(id)) > 0 })
+	}
+	h.requireCommand(true, "", "deployment", "pause", allowingID)
+	close(isPaused)
+	for id := range scripts {
+		h.waitUntil("the answer of "+id+" is recorded", func() bool {
+			description, err := h.client.DescribeTransaction(h.ctx, id)
+			return err == nil && len(description.Choices) > 0
+		})
+	}
+	h.requireCommand(false, "would get the lost or undecodable reply", "deploy", "./testdata/aborts", "--migrate")
+	h.requireOutcome("valid", "")
+	for _, id := range []string{"undecodable", "lost"} {
+		found, err := h.client.Lookup(h.ctx, id)
+		h.requireNoError(err)
+		if found[0].Status != client.StatusOpen {
+			t.Errorf("%s has ended with the code %q, expected it to stay on the paused deployment", id, found[0].ErrorCode)
+		}
+	}
 }
 
 func TestMigrationKeepsTheEmptyReplyType(t *testing.T) {

@@ -346,6 +346,11 @@ func (s *State) PredatesAllowAbort(deployment uint32) bool {
 // IsProtected is [home.State.IsProtected].
 func (s *State) IsProtected(t *Transaction) bool { return s.home.IsProtected(t) }
 
+// HasUnreadUnusableReply is [home.State.HasUnreadUnusableReply].
+func (s *State) HasUnreadUnusableReply(t *Transaction, migration *enginepb.Migration, result *programpb.TaskResult) bool {
+	return s.home.HasUnreadUnusableReply(t, migration, result)
+}
+
 // AwaitsUncheckedReply is [home.State.AwaitsUncheckedReply].
 func (s *State) AwaitsUncheckedReply(t *Transaction, migration *enginepb.Migration) bool {
 	return s.home.AwaitsUncheckedReply(t, migration)

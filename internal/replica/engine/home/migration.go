@@ -9,12 +9,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/catalog"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
 // CanMigrate reports whether the transaction's program has not ended.
@@ -163,9 +165,35 @@ func hasArguments(operation *programpb.Operation) bool {
 // leader has decided at the claim not to check that reply.
 func (s *State) AwaitsUncheckedReply(t *Transaction, migration *enginepb.Migration) bool {
 	return slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
-		return pending.Claimed && pending.FetchTimeout == 0 && t.FollowUp == nil && !s.HoldsUnusableReply(t, pending) &&
-			(migration.ForbidsAbort || s.catalog.PredatesAllowAbort(migration.Target))
+		return pending.Claimed && pending.FetchTimeout == 0 && s.removesAllowAbort(t, migration)
 	})
+}
+
+// HasUnreadUnusableReply reports whether the target of migration would have held a request of t whose answer is recorded, but not
+// yet read. result is the replay that CheckReplay has accepted.
+func (s *State) HasUnreadUnusableReply(t *Transaction, migration *enginepb.Migration, result *programpb.TaskResult) bool {
+	if len(t.SentRequests) == 0 || t.UnconsumedAnswerCount == 0 || !s.removesAllowAbort(t, migration) {
+		return false
+	}
+	var step programpb.Step
+	tables.DecodeMessage(result.Step, &step)
+	isUndecodable, isSent := map[uint64]bool{}, map[uint32]bool{}
+	for _, reading := range step.Readings {
+		isUndecodable[reading.Digest] = isUndecodable[reading.Digest] || reading.Failed
+	}
+	for _, sent := range t.SentRequests {
+		isSent[sent.Operation] = true
+	}
+	position, firstPosition := uint32(0), t.findFirstUnconsumedPosition()
+	return containsChoice(t, func(choice *programpb.Choice) bool {
+		position++
+		return position >= firstPosition && choice.Kind == progress.OperationFetch && isSent[choice.Operation] &&
+			(IsUnusableReply(choice) || isUndecodable[payload.Recorded{Data: choice.Value, IsReply: true}.GetDigest()])
+	})
+}
+
+func (s *State) removesAllowAbort(t *Transaction, migration *enginepb.Migration) bool {
+	return t.FollowUp == nil && !s.forbidsAutomaticAbort(t) && (migration.ForbidsAbort || s.catalog.PredatesAllowAbort(migration.Target))
 }
 
 // ApplyMigration moves a transaction to another deployment, unless it has changed since its replay.
