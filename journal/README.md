@@ -338,6 +338,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A distant leader never sent a fetch](distant-leader.md)
 - [Duplicates still filled a link below 8 Mbit/s](duplicates-on-slow-links.md)
 - [Executables of earlier SDKs aborted after a payment, and took a job as the price 0](earlier-sdk-aborts-after-payment.md)
+- [A commit's timestamp was below its end time](end-time-above-a-commit-timestamp.md)
 - [Map.Set erased undeclared fields](erased-undeclared-fields.md)
 - [An excluded follower could confirm a failed step](excluded-follower-confirms-failure.md)
 - [An exclusion outlived its deployment](exclusion-outlives-deployment.md)
@@ -561,6 +562,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A cancellation in `reprisetest` does not wait for a fetch](test-kit-cancellation-overtakes-fetch.md)
 - [`reprisetest` validates messages with the types of old versions](test-kit-old-message-types.md)
 - [Tests that fail on overloaded cores](tests-on-overloaded-cores.md)
+- [An `Until` replaced an earlier `After`, and a late timer revived a message](timers-within-a-margin.md)
 - [Topic positions exhausted the limits of later stages](topic-positions-exceed-limit.md)
 - [A power loss while the log opened destroyed its last append](torn-page-during-open.md)
 - [A torn 4 KiB sector destroyed synced log records](torn-physical-sector.md)

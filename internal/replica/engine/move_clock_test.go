@@ -7,8 +7,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -16,12 +14,7 @@ import (
 func TestKnownIssueMovedTimeoutFiresEarly(t *testing.T) {
 	const timeout, clockLead = time.Minute, 100 * time.Millisecond
 	c := newPlacementCluster(t, 2)
-	c.applyEntry = func(s *State, encoded []byte) *Result {
-		var entry enginepb.Entry
-		tables.DecodeMessage(encoded, &entry)
-		entry.Time += int64(s.shared.Group) * clockLead.Microseconds()
-		return applyEncoded(s, wire.Encode(&entry))
-	}
+	c.modifyEntries(func(s *State, entry *enginepb.Entry) { entry.Time += int64(s.shared.Group) * clockLead.Microseconds() })
 	dueTime := c.time + timeout.Microseconds()
 	id := c.runBody(0, newReceiverBody(keyspace.Channel, c.findKey("id0", 0), timeout, "timeout"))
 	c.requestMoves(map[int]int{keyspace.GetTransactionShard(id): 1})
@@ -36,4 +29,36 @@ func TestKnownIssueMovedTimeoutFiresEarly(t *testing.T) {
 		violation = fmt.Errorf("the timeout has fired %v early", clockLead)
 	}
 	testkit.ExpectFailure(t, violation)
+}
+
+// The target of a move is behind its source. For one roundCount, the entry with the source's decision first has the PREPARED
+// from group 0 that commits a transaction.
+func TestCommitTimestampExceedsTheEndTimeDuringAMove(t *testing.T) {
+	const sourceLead = 300 * time.Millisecond
+	for roundCount := range 12 {
+		c := newPlacementCluster(t, 3)
+		c.modifyEntries(func(s *State, entry *enginepb.Entry) {
+			if s.shared.Group == 1 {
+				entry.Time += sourceLead.Microseconds()
+			}
+		})
+		c.observeResult = func(result *Result) {
+			for _, outcome := range result.Block.Outcomes {
+				if outcome.ErrorCode == "" && outcome.Timestamp <= result.Block.Time {
+					t.Errorf("%s has the timestamp %d, and the end time %d", outcome.Id, outcome.Timestamp, result.Block.Time)
+				}
+			}
+		}
+		c.requestMoves(map[int]int{keyspace.GetTransactionShard(c.findKey("moved", 1)): 2})
+		for range roundCount {
+			c.time += second / 100
+			c.runRound()
+		}
+		c.queueBody(2, newSenderBody(keyspace.Channel, c.findKey("key", 0), "sender"))
+		for range 20 {
+			c.time += second / 100
+			c.runRound()
+		}
+		c.finishMoves()
+	}
 }

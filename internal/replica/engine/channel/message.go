@@ -185,6 +185,8 @@ func (s *State) hasMonotonicTimer(m *StoredMessage) bool {
 // RemoveExpiryMargin ends the TTL of a message now, and returns its previous expiry time.
 func (s *State) RemoveExpiryMargin(sequence uint64) (previousTime int64) {
 	m := s.messages.ModifyRecord(sequence)
-	previousTime, m.ExpiryTime = m.ExpiryTime, min(m.ExpiryTime, s.GetTimerTime())
+	// The timer may be late, and a wait that has begun meanwhile must not get the message.
+	lateness := max(0, s.Root.MonotonicTime-s.timers.GetMonotonicTime(timers.Message, 0, sequence))
+	previousTime, m.ExpiryTime = m.ExpiryTime, min(m.ExpiryTime, max(1, s.GetTimerTime()-lateness))
 	return previousTime
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
@@ -29,6 +30,8 @@ type blockBuilder struct {
 	outcomesHash, detailsHash  uint64
 	outcomeStorage             tables.Arena[historypb.Outcome]
 	receiptStorage             tables.Arena[historypb.MessageReceipt]
+	// minTimestamp is the lowest timestamp of the commits in the block, or math.MaxInt64.
+	minTimestamp int64
 	// copiedAudits is parallel to block.Copies.
 	copiedAudits [][]byte
 	// taken counts the results of TakeNewItems.
@@ -40,7 +43,7 @@ func (b *blockBuilder) beginBlock() {
 	block := b.block
 	block.Outcomes, block.Messages, block.Audits = tables.TruncateSlice(block.Outcomes), tables.TruncateSlice(block.Messages), tables.TruncateSlice(block.Audits)
 	b.outcomes, b.receipts, b.audits, b.outcomesHash, b.detailsHash = b.outcomes[:0], b.receipts[:0], b.audits[:0], 0, 0
-	block.Copies, b.copiedAudits = nil, nil
+	block.Copies, b.copiedAudits, b.minTimestamp = nil, nil, math.MaxInt64
 	b.RewindItems()
 	b.outcomeStorage.ReleaseElements()
 	b.receiptStorage.ReleaseElements()
@@ -51,6 +54,9 @@ func (b *blockBuilder) NewOutcome() *historypb.Outcome { return b.outcomeStorage
 
 // AddOutcome keeps no reference to audit.
 func (b *blockBuilder) AddOutcome(outcome *historypb.Outcome, audit *historypb.Audit) {
+	if outcome.Timestamp != 0 {
+		b.minTimestamp = min(b.minTimestamp, outcome.Timestamp)
+	}
 	b.outcomes = wire.AppendField(b.outcomes, blockOutcomesField, outcome)
 	b.outcomesHash = historyhash.HashOutcome(b.outcomesHash, outcome)
 	fieldStart := len(b.audits)
@@ -91,9 +97,14 @@ func (b *blockBuilder) TakeNewItems(root *enginepb.Root) *historypb.Block {
 	block, taken := b.block, b.taken
 	b.taken.outcomeCount, b.taken.copyCount, b.taken.receiptCount = len(block.Outcomes), len(block.Copies), len(block.Messages)
 	return &historypb.Block{
-		Sequence: root.HistorySequence + 1, Time: root.Time, Outcomes: block.Outcomes[taken.outcomeCount:], Copies: block.Copies[taken.copyCount:],
+		Sequence: root.HistorySequence + 1, Time: b.getBlockTime(root), Outcomes: block.Outcomes[taken.outcomeCount:], Copies: block.Copies[taken.copyCount:],
 		Messages: block.Messages[taken.receiptCount:], Audits: slices.Concat(block.Audits[taken.outcomeCount:], b.copiedAudits[taken.copyCount:]),
 	}
+}
+
+// getBlockTime precedes each commit of the block, also if the decision of a move has raised the log time after that commit.
+func (b *blockBuilder) getBlockTime(root *enginepb.Root) int64 {
+	return min(root.Time, b.minTimestamp-1)
 }
 
 // RewindItems makes the next TakeNewItems return all items.
@@ -113,7 +124,7 @@ func (b *blockBuilder) FinishBlock(root *enginepb.Root) []byte {
 	}
 	block.Audits, b.audits = append(block.Audits, b.copiedAudits...), wire.Append(b.audits, &historypb.Block{Audits: b.copiedAudits})
 	root.HistorySequence++
-	block.Sequence, block.Time, block.PreviousHash, block.DetailsHash = root.HistorySequence, root.Time, root.HistoryHash, b.detailsHash
+	block.Sequence, block.Time, block.PreviousHash, block.DetailsHash = root.HistorySequence, b.getBlockTime(root), root.HistoryHash, b.detailsHash
 	root.HistoryHash = historyhash.HashHeader(b.outcomesHash, block.Sequence, block.Time, block.PreviousHash, block.DetailsHash)
 	// The fields are in the order of their numbers, as from the generated encoder.
 	return bytes.Join([][]byte{

@@ -41,6 +41,9 @@ const PostponedReceiptTimestamp = 1
 func (s *State) WriteTimeout(message *Message, pending *enginepb.PendingOperation) {
 	if pending.HasFixedTimeout || pending.TimeoutTime >= core.UnconvertedCutoff {
 		message.Timestamp = core.RemoveCutoffMark(pending.TimeoutTime)
+		if pending.MonotonicTimeoutTime != 0 {
+			message.Timeout = max(1, pending.MonotonicTimeoutTime-s.Root.MonotonicTime)
+		}
 	} else if pending.TimeoutTime != 0 {
 		message.Timeout = cmp.Or(s.GetDelay(core.GetTimeout(pending)), 1)
 	}
@@ -50,6 +53,9 @@ func (s *State) WriteTimeout(message *Message, pending *enginepb.PendingOperatio
 func (s *State) ReadTimeout(message *Message) core.DueTime {
 	if message.Timeout == 0 {
 		return core.DueTime{Time: s.ConvertCutoff(message.Timestamp)}
+	}
+	if message.Timestamp != 0 {
+		return core.DueTime{Time: s.ConvertCutoff(message.Timestamp), MonotonicTime: s.Root.MonotonicTime + message.Timeout}
 	}
 	return s.NewDueTime(message.Timeout)
 }

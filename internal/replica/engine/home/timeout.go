@@ -19,7 +19,7 @@ import (
 // getLocalTimeout returns the timeout of a wait for a key of this group. Each owner converts a cutoff to its own clock.
 func (s *State) getLocalTimeout(pending *enginepb.PendingOperation) core.DueTime {
 	if pending.HasFixedTimeout {
-		return core.DueTime{Time: s.ConvertCutoff(pending.TimeoutTime)}
+		return core.DueTime{Time: s.ConvertCutoff(pending.TimeoutTime), MonotonicTime: pending.MonotonicTimeoutTime}
 	}
 	return core.GetTimeout(pending)
 }
@@ -63,10 +63,11 @@ func (s *State) startTimeout(t *Transaction, pending *enginepb.PendingOperation,
 		timeout = core.DueTime{Time: s.ConvertCutoff(s.Root.Time + max(1, s.GetDelay(timeout)))}
 	}
 	pending.HasFixedTimeout = cutoff > 0 && (timeout.Time == 0 || cutoff <= timeout.Time)
+	// An After keeps its monotonic timer, because only its margin may have put it behind the cutoff.
 	if pending.HasFixedTimeout && isSleep {
-		timeout = core.DueTime{Time: cutoff}
+		timeout.Time = cutoff
 	} else if pending.HasFixedTimeout {
-		timeout = core.DueTime{Time: issued.TimeoutTime}
+		timeout.Time = issued.TimeoutTime
 	}
 	pending.TimeoutTime, pending.MonotonicTimeoutTime = timeout.Time, timeout.MonotonicTime
 	pending.IsSoleSleep = isSleep && !issued.IsWithdrawable()
@@ -154,7 +155,7 @@ func (s *State) ExpireOperation(number uint64, operationID uint32) {
 
 func (s *State) recordTimeout(t *Transaction, pending *enginepb.PendingOperation, detail string) {
 	choice := &programpb.Choice{Operation: pending.Id, Status: programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT, Detail: detail}
-	if pending.HasFixedTimeout {
+	if pending.HasFixedTimeout && (pending.MonotonicTimeoutTime == 0 || s.GetTimerTime() >= pending.TimeoutTime) {
 		choice.Number = pending.TimeoutTime
 	}
 	s.sendReleases(t, pending.Id, pending.Groups, NoGroup)
