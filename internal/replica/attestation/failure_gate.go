@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
@@ -74,9 +75,13 @@ func NewFailureGate(
 }
 
 func summarizeResult(id uint64, result *programpb.TaskResult) *peerpb.TaskCheckResult {
-	return &peerpb.TaskCheckResult{
+	summary := &peerpb.TaskCheckResult{
 		Id: id, FailureCode: result.FailureCode, IsRejected: result.Rejection != "", StepHash: xxh3.Hash(result.Step),
 	}
+	if programtext.IsLookAheadFailure(result.FailureMessage) {
+		summary.StepHash++ // The failure of one stage does not reproduce that of another.
+	}
+	return summary
 }
 
 // NeedsReview implements taskqueue.Reviewer.
