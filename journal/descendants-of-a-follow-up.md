@@ -11,8 +11,12 @@
 **Wrong guess.** At first every group that had not confirmed the abort took part. A second independent test showed that a follow-up then did not commit during an outage of its parent's group, which is when compensations run.
 Returning every later request of that home would cover no child in a third group.
 
-**What remains.** If an owner is silent for the 3 s of the report, the descendants start like a client that has seen `release_pending`. An owner that fails with the abort in its queue still delays that outcome.
+**A silent owner.** If an owner was silent for the 3 s of the report, the descendants still started like a client that has seen `release_pending`. A child in a third group then raced the parent's stream when the owner returned.
+They now inherit that owner and the follow-up's number, and name it in their requests to that owner. It returns them until it has applied that abort. Their other work waits for nothing.
+A barrier to the parent's home was rejected: it would make them depend on that group long after the abort had arrived.
 
-**Cost.** Such a step can be executed twice.
+**What remains.** An owner that fails with the abort in its queue still delays that outcome. The children of an ordinary child are not covered, and the manual does not promise that.
 
-**Tests.** `TestDescendantsOfAFollowUpFindTheFundsOfItsParentReleased` and `TestFollowUpContinuesWhileAGroupOfItsParentIsDown`.
+**Cost.** Such a step can be executed twice. While an owner hears a child's group but not the parent's, the child's request to it is repeated once per round trip.
+
+**Tests.** `TestDescendantsOfAFollowUpFindTheFundsOfItsParentReleased`, `TestDescendantsOfAFollowUpFindTheFundsReleasedAfterAnOutage` and `TestFollowUpContinuesWhileAGroupOfItsParentIsDown`.

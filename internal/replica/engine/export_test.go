@@ -217,7 +217,7 @@ func TestRowsCoverEveryField(t *testing.T) {
 		{&enginepb.Deployment{}, &exportpb.Deployment{}, "paused open_transaction_count held_transaction_count"},
 		{&enginepb.Restoration{}, &exportpb.Restoration{}, "predecessors"},
 		{&enginepb.HeldEndpoint{}, &exportpb.HeldEndpoint{}, ""},
-		{&enginepb.Transaction{}, &exportpb.Transaction{}, "duration phase runnable ending deadline_extensions scan_number awaits_archived_abort unreleased_groups"},
+		{&enginepb.Transaction{}, &exportpb.Transaction{}, "duration phase runnable ending deadline_extensions scan_number awaits_archived_abort unreleased_groups pending_releases"},
 		{&enginepb.Cancellation{}, &exportpb.Cancellation{}, "sequence"},
 		{&enginepb.AwaitedOperation{}, &exportpb.AwaitedOperation{}, ""},
 		{&enginepb.GroupCut{}, &exportpb.GroupCut{}, ""},

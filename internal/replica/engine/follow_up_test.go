@@ -76,11 +76,24 @@ func (c *cluster) admitChildren(group int) {
 	}
 }
 
-// Group 1 defers the aborts. The first stage of each follow-up does not involve it.
 func TestDescendantsOfAFollowUpFindTheFundsOfItsParentReleased(t *testing.T) {
+	checkFundsOfDescendants(t, 2, nil)
+}
+
+func TestDescendantsOfAFollowUpFindTheFundsReleasedAfterAnOutage(t *testing.T) {
+	for childHome := range 3 {
+		checkFundsOfDescendants(t, childHome, func(c *cluster, roundIndex int) {
+			// Group 1 is silent beyond ReleaseTimeout, and then hears the other groups before the parents' home.
+			c.isCutOff = map[int]bool{1: roundIndex < 20, 0: roundIndex >= 20 && roundIndex < 30}
+		})
+	}
+}
+
+// Group 1 defers the aborts. The first stage of each follow-up does not involve it. injectFault may be nil.
+func checkFundsOfDescendants(t *testing.T, childHome int, injectFault func(c *cluster, roundIndex int)) {
 	for _, descendant := range []string{"stage", "child", "follow-up"} {
 		c := newCluster(t, 3)
-		getChildID := func(key string) string { return c.findKey("child-"+key, 2) }
+		getChildID := func(key string) string { return c.findKey("child-"+key, childHome) }
 		c.runtime = execution.NewRuntime(reprise.NewProgram("fund", func(tx *reprise.Tx, key string) (int, error) {
 			return 0, orderFunds.Add(tx, key, 100)
 		}), reprise.NewProgram("parent", func(tx *reprise.Tx, key string) (int, error) {
@@ -119,10 +132,13 @@ func TestDescendantsOfAFollowUpFindTheFundsOfItsParentReleased(t *testing.T) {
 		}
 		c.runUntilIdle()
 		c.states[1].shared.WorkLimit, c.next[0].Terminations = 1, parentIDs
-		for range 200 { // The parents are reported with release_pending meanwhile.
+		for roundIndex := range 200 { // The parents are reported with release_pending meanwhile.
+			if injectFault != nil {
+				injectFault(c, roundIndex)
+			}
 			c.time += second
 			c.runRound()
-			c.admitChildren(2)
+			c.admitChildren(childHome)
 		}
 		for _, id := range descendantIDs {
 			c.requireOutcome(id, "committed")

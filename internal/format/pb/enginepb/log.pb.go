@@ -1181,9 +1181,11 @@ type Start struct {
 	StartDigest uint64 `protobuf:"fixed64,15,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`
 	Annotations []byte `protobuf:"bytes,7,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	// The transaction opens without applying step, which has to wait at a limit.
-	DefersStep    bool `protobuf:"varint,8,opt,name=defers_step,json=defersStep,proto3" json:"defers_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DefersStep bool `protobuf:"varint,8,opt,name=defers_step,json=defersStep,proto3" json:"defers_step,omitempty"`
+	// See Transaction.
+	PendingReleases []*programpb.PendingRelease `protobuf:"bytes,16,rep,name=pending_releases,json=pendingReleases,proto3" json:"pending_releases,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Start) Reset() {
@@ -1277,6 +1279,13 @@ func (x *Start) GetDefersStep() bool {
 		return x.DefersStep
 	}
 	return false
+}
+
+func (x *Start) GetPendingReleases() []*programpb.PendingRelease {
+	if x != nil {
+		return x.PendingReleases
+	}
+	return nil
 }
 
 // Message is a channel message or a publication from a client. The leader has established that the
@@ -1623,6 +1632,7 @@ type GroupMessage struct {
 	Choice *programpb.Choice `protobuf:"bytes,7,opt,name=choice,proto3" json:"choice,omitempty"`
 	// The ANSWER that grants a message: its MessageContent.origin, also without a move, which is compared with a GroupCut.
 	// COMMIT, ABORT and ABORTED: the number of the transaction that inherits the reservations of the KEEP effects.
+	// REQUEST: PendingRelease.follow_up for the receiver, or zero.
 	Sequence uint64 `protobuf:"varint,14,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// CHECK and CHECKED.
 	Check *WaitCheck `protobuf:"bytes,80,opt,name=check,proto3" json:"check,omitempty"`
@@ -2569,7 +2579,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"B\n" +
 	"\x0eAcknowledgment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x96\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe5\x02\n" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x14\n" +
@@ -2582,7 +2592,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\fstart_digest\x18\x0f \x01(\x06R\vstartDigest\x12 \n" +
 	"\vannotations\x18\a \x01(\fR\vannotations\x12\x1f\n" +
 	"\vdefers_step\x18\b \x01(\bR\n" +
-	"defersStep\"\xe8\x01\n" +
+	"defersStep\x12M\n" +
+	"\x10pending_releases\x18\x10 \x03(\v2\".reprise.program.v1.PendingReleaseR\x0fpendingReleases\"\xe8\x01\n" +
 	"\aMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x1c\n" +
@@ -2749,49 +2760,50 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
-	(DeploymentAction)(0),        // 0: reprise.engine.v1.DeploymentAction
-	(GroupMessageKind)(0),        // 1: reprise.engine.v1.GroupMessageKind
-	(*Entry)(nil),                // 2: reprise.engine.v1.Entry
-	(*GroupLimit)(nil),           // 3: reprise.engine.v1.GroupLimit
-	(*BackupCut)(nil),            // 4: reprise.engine.v1.BackupCut
-	(*DeploymentChange)(nil),     // 5: reprise.engine.v1.DeploymentChange
-	(*Migration)(nil),            // 6: reprise.engine.v1.Migration
-	(*DeadlineChange)(nil),       // 7: reprise.engine.v1.DeadlineChange
-	(*Exclusion)(nil),            // 8: reprise.engine.v1.Exclusion
-	(*Acknowledgment)(nil),       // 9: reprise.engine.v1.Acknowledgment
-	(*Start)(nil),                // 10: reprise.engine.v1.Start
-	(*Message)(nil),              // 11: reprise.engine.v1.Message
-	(*MessageContent)(nil),       // 12: reprise.engine.v1.MessageContent
-	(*Chunk)(nil),                // 13: reprise.engine.v1.Chunk
-	(*ChunkContent)(nil),         // 14: reprise.engine.v1.ChunkContent
-	(*GroupMessage)(nil),         // 15: reprise.engine.v1.GroupMessage
-	(*DeadlockVictim)(nil),       // 16: reprise.engine.v1.DeadlockVictim
-	(*RecipientQuery)(nil),       // 17: reprise.engine.v1.RecipientQuery
-	(*CursorQuery)(nil),          // 18: reprise.engine.v1.CursorQuery
-	(*TopicMessage)(nil),         // 19: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),              // 20: reprise.engine.v1.Failure
-	(*FetchReply)(nil),           // 21: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),           // 22: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                 // 23: reprise.engine.v1.Step
-	(*Decision)(nil),             // 24: reprise.engine.v1.Decision
-	(*QuarantineRelease)(nil),    // 25: reprise.engine.v1.QuarantineRelease
-	(*PhaseChange)(nil),          // 26: reprise.engine.v1.PhaseChange
-	(*FetchResolution)(nil),      // 27: reprise.engine.v1.FetchResolution
-	(*RestoreUpdate)(nil),        // 28: reprise.engine.v1.RestoreUpdate
-	(*ShardMap)(nil),             // 29: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),        // 30: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),           // 31: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),          // 32: reprise.engine.v1.FetchUpdate
-	(*PlacementChange)(nil),      // 33: reprise.engine.v1.PlacementChange
-	(*HandoverUpdate)(nil),       // 34: reprise.engine.v1.HandoverUpdate
-	(*programpb.Manifest)(nil),   // 35: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil),  // 36: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil),  // 37: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),     // 38: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),     // 39: reprise.program.v1.Choice
-	(*WaitCheck)(nil),            // 40: reprise.engine.v1.WaitCheck
-	(*HandoverMessage)(nil),      // 41: reprise.engine.v1.HandoverMessage
-	(*programpb.SelectCase)(nil), // 42: reprise.program.v1.SelectCase
+	(DeploymentAction)(0),            // 0: reprise.engine.v1.DeploymentAction
+	(GroupMessageKind)(0),            // 1: reprise.engine.v1.GroupMessageKind
+	(*Entry)(nil),                    // 2: reprise.engine.v1.Entry
+	(*GroupLimit)(nil),               // 3: reprise.engine.v1.GroupLimit
+	(*BackupCut)(nil),                // 4: reprise.engine.v1.BackupCut
+	(*DeploymentChange)(nil),         // 5: reprise.engine.v1.DeploymentChange
+	(*Migration)(nil),                // 6: reprise.engine.v1.Migration
+	(*DeadlineChange)(nil),           // 7: reprise.engine.v1.DeadlineChange
+	(*Exclusion)(nil),                // 8: reprise.engine.v1.Exclusion
+	(*Acknowledgment)(nil),           // 9: reprise.engine.v1.Acknowledgment
+	(*Start)(nil),                    // 10: reprise.engine.v1.Start
+	(*Message)(nil),                  // 11: reprise.engine.v1.Message
+	(*MessageContent)(nil),           // 12: reprise.engine.v1.MessageContent
+	(*Chunk)(nil),                    // 13: reprise.engine.v1.Chunk
+	(*ChunkContent)(nil),             // 14: reprise.engine.v1.ChunkContent
+	(*GroupMessage)(nil),             // 15: reprise.engine.v1.GroupMessage
+	(*DeadlockVictim)(nil),           // 16: reprise.engine.v1.DeadlockVictim
+	(*RecipientQuery)(nil),           // 17: reprise.engine.v1.RecipientQuery
+	(*CursorQuery)(nil),              // 18: reprise.engine.v1.CursorQuery
+	(*TopicMessage)(nil),             // 19: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),                  // 20: reprise.engine.v1.Failure
+	(*FetchReply)(nil),               // 21: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),               // 22: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                     // 23: reprise.engine.v1.Step
+	(*Decision)(nil),                 // 24: reprise.engine.v1.Decision
+	(*QuarantineRelease)(nil),        // 25: reprise.engine.v1.QuarantineRelease
+	(*PhaseChange)(nil),              // 26: reprise.engine.v1.PhaseChange
+	(*FetchResolution)(nil),          // 27: reprise.engine.v1.FetchResolution
+	(*RestoreUpdate)(nil),            // 28: reprise.engine.v1.RestoreUpdate
+	(*ShardMap)(nil),                 // 29: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),            // 30: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),               // 31: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),              // 32: reprise.engine.v1.FetchUpdate
+	(*PlacementChange)(nil),          // 33: reprise.engine.v1.PlacementChange
+	(*HandoverUpdate)(nil),           // 34: reprise.engine.v1.HandoverUpdate
+	(*programpb.Manifest)(nil),       // 35: reprise.program.v1.Manifest
+	(*programpb.PendingRelease)(nil), // 36: reprise.program.v1.PendingRelease
+	(*programpb.Attribute)(nil),      // 37: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil),      // 38: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),         // 39: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),         // 40: reprise.program.v1.Choice
+	(*WaitCheck)(nil),                // 41: reprise.engine.v1.WaitCheck
+	(*HandoverMessage)(nil),          // 42: reprise.engine.v1.HandoverMessage
+	(*programpb.SelectCase)(nil),     // 43: reprise.program.v1.SelectCase
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	25, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
@@ -2822,28 +2834,29 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	35, // 25: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
 	0,  // 26: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
 	23, // 27: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	12, // 28: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	36, // 29: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	15, // 30: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	1,  // 31: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	37, // 32: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	38, // 33: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	39, // 34: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	40, // 35: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	20, // 36: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	19, // 37: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	17, // 38: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	18, // 39: reprise.engine.v1.GroupMessage.cursors:type_name -> reprise.engine.v1.CursorQuery
-	41, // 40: reprise.engine.v1.GroupMessage.handover:type_name -> reprise.engine.v1.HandoverMessage
-	42, // 41: reprise.engine.v1.CursorQuery.cursors:type_name -> reprise.program.v1.SelectCase
-	12, // 42: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	39, // 43: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	20, // 44: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 28: reprise.engine.v1.Start.pending_releases:type_name -> reprise.program.v1.PendingRelease
+	12, // 29: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	37, // 30: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	15, // 31: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	1,  // 32: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	38, // 33: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	39, // 34: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	40, // 35: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	41, // 36: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	20, // 37: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	19, // 38: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	17, // 39: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	18, // 40: reprise.engine.v1.GroupMessage.cursors:type_name -> reprise.engine.v1.CursorQuery
+	42, // 41: reprise.engine.v1.GroupMessage.handover:type_name -> reprise.engine.v1.HandoverMessage
+	43, // 42: reprise.engine.v1.CursorQuery.cursors:type_name -> reprise.program.v1.SelectCase
+	12, // 43: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	40, // 44: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	20, // 45: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }

@@ -447,6 +447,8 @@ type Stream struct {
 	ReceivedClock int64 `protobuf:"varint,22,opt,name=received_clock,json=receivedClock,proto3" json:"received_clock,omitempty"`
 	// The latest end of a write lease that the group has requested.
 	WriteLeaseEnd int64 `protobuf:"varint,23,opt,name=write_lease_end,json=writeLeaseEnd,proto3" json:"write_lease_end,omitempty"`
+	// The number of the last follow-up that an ABORT from the group has named.
+	LastFollowUp  uint64 `protobuf:"varint,24,opt,name=last_follow_up,json=lastFollowUp,proto3" json:"last_follow_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,13 @@ func (x *Stream) GetReceivedClock() int64 {
 func (x *Stream) GetWriteLeaseEnd() int64 {
 	if x != nil {
 		return x.WriteLeaseEnd
+	}
+	return 0
+}
+
+func (x *Stream) GetLastFollowUp() uint64 {
+	if x != nil {
+		return x.LastFollowUp
 	}
 	return 0
 }
@@ -807,6 +816,8 @@ type Transaction struct {
 	AwaitsArchivedAbort bool `protobuf:"varint,113,opt,name=awaits_archived_abort,json=awaitsArchivedAbort,proto3" json:"awaits_archived_abort,omitempty"`
 	// In the first stage of a follow-up: the other groups that have queued the abort of its parent, and not yet applied it.
 	UnreleasedGroups []uint32 `protobuf:"varint,210,rep,packed,name=unreleased_groups,json=unreleasedGroups,proto3" json:"unreleased_groups,omitempty"`
+	// In a follow-up and its descendants: at most one for each owner, which serves their requests only after that abort.
+	PendingReleases []*programpb.PendingRelease `protobuf:"bytes,211,rep,name=pending_releases,json=pendingReleases,proto3" json:"pending_releases,omitempty"`
 	// An encoded reprise.history.v1.Annotations.
 	Annotations []byte `protobuf:"bytes,106,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	// Every group that was sent a request or an effect, in ascending order.
@@ -1061,6 +1072,13 @@ func (x *Transaction) GetAwaitsArchivedAbort() bool {
 func (x *Transaction) GetUnreleasedGroups() []uint32 {
 	if x != nil {
 		return x.UnreleasedGroups
+	}
+	return nil
+}
+
+func (x *Transaction) GetPendingReleases() []*programpb.PendingRelease {
+	if x != nil {
+		return x.PendingReleases
 	}
 	return nil
 }
@@ -2440,7 +2458,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\x12:\n" +
 	"\aupgrade\x18\xc8\x01 \x01(\v2\x1f.reprise.engine.v1.UpgradeStateR\aupgrade\x12;\n" +
 	"\tplacement\x18\x96\x01 \x01(\v2\x1c.reprise.engine.v1.PlacementR\tplacement\x128\n" +
-	"\bhandover\x18\x9e\x01 \x01(\v2\x1b.reprise.engine.v1.HandoverR\bhandover\"\xdf\x02\n" +
+	"\bhandover\x18\x9e\x01 \x01(\v2\x1b.reprise.engine.v1.HandoverR\bhandover\"\x85\x03\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
@@ -2449,7 +2467,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x15pending_barrier_clock\x18\x14 \x01(\x03R\x13pendingBarrierClock\x120\n" +
 	"\x14passed_barrier_clock\x18\x15 \x01(\x03R\x12passedBarrierClock\x12%\n" +
 	"\x0ereceived_clock\x18\x16 \x01(\x03R\rreceivedClock\x12&\n" +
-	"\x0fwrite_lease_end\x18\x17 \x01(\x03R\rwriteLeaseEnd\"p\n" +
+	"\x0fwrite_lease_end\x18\x17 \x01(\x03R\rwriteLeaseEnd\x12$\n" +
+	"\x0elast_follow_up\x18\x18 \x01(\x04R\flastFollowUp\"p\n" +
 	"\n" +
 	"Activation\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -2474,7 +2493,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
 	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\x12*\n" +
-	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xc7\x10\n" +
+	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\x97\x11\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2507,7 +2526,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x13ancestor_start_time\x18o \x01(\x03R\x11ancestorStartTime\x12!\n" +
 	"\fparent_abort\x18i \x01(\fR\vparentAbort\x122\n" +
 	"\x15awaits_archived_abort\x18q \x01(\bR\x13awaitsArchivedAbort\x12,\n" +
-	"\x11unreleased_groups\x18\xd2\x01 \x03(\rR\x10unreleasedGroups\x12 \n" +
+	"\x11unreleased_groups\x18\xd2\x01 \x03(\rR\x10unreleasedGroups\x12N\n" +
+	"\x10pending_releases\x18\xd3\x01 \x03(\v2\".reprise.program.v1.PendingReleaseR\x0fpendingReleases\x12 \n" +
 	"\vannotations\x18j \x01(\fR\vannotations\x12\"\n" +
 	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x121\n" +
 	"\x06ending\x18\x0f \x01(\v2\x19.reprise.engine.v1.EndingR\x06ending\x12+\n" +
@@ -2674,48 +2694,49 @@ func file_reprise_engine_v1_state_proto_rawDescGZIP() []byte {
 var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_engine_v1_state_proto_goTypes = []any{
-	(Phase)(0),                    // 0: reprise.engine.v1.Phase
-	(RetentionCause)(0),           // 1: reprise.engine.v1.RetentionCause
-	(*Root)(nil),                  // 2: reprise.engine.v1.Root
-	(*Stream)(nil),                // 3: reprise.engine.v1.Stream
-	(*Activation)(nil),            // 4: reprise.engine.v1.Activation
-	(*Deployment)(nil),            // 5: reprise.engine.v1.Deployment
-	(*Transaction)(nil),           // 6: reprise.engine.v1.Transaction
-	(*UnconfirmedReceipt)(nil),    // 7: reprise.engine.v1.UnconfirmedReceipt
-	(*DeadlineExtension)(nil),     // 8: reprise.engine.v1.DeadlineExtension
-	(*StoppedTimer)(nil),          // 9: reprise.engine.v1.StoppedTimer
-	(*Ending)(nil),                // 10: reprise.engine.v1.Ending
-	(*PendingOperation)(nil),      // 11: reprise.engine.v1.PendingOperation
-	(*Participation)(nil),         // 12: reprise.engine.v1.Participation
-	(*Hold)(nil),                  // 13: reprise.engine.v1.Hold
-	(*LockState)(nil),             // 14: reprise.engine.v1.LockState
-	(*StoredMessage)(nil),         // 15: reprise.engine.v1.StoredMessage
-	(*MessageRetention)(nil),      // 16: reprise.engine.v1.MessageRetention
-	(*Subscription)(nil),          // 17: reprise.engine.v1.Subscription
-	(*Subscribers)(nil),           // 18: reprise.engine.v1.Subscribers
-	(*Subscriber)(nil),            // 19: reprise.engine.v1.Subscriber
-	(*Exclusion)(nil),             // 20: reprise.engine.v1.Exclusion
-	(*BackupCut)(nil),             // 21: reprise.engine.v1.BackupCut
-	(*Restoration)(nil),           // 22: reprise.engine.v1.Restoration
-	(*ShardMap)(nil),              // 23: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),         // 24: reprise.engine.v1.Configuration
-	(*programpb.MapSchema)(nil),   // 25: reprise.program.v1.MapSchema
-	(*UpgradeState)(nil),          // 26: reprise.engine.v1.UpgradeState
-	(*Placement)(nil),             // 27: reprise.engine.v1.Placement
-	(*Handover)(nil),              // 28: reprise.engine.v1.Handover
-	(*programpb.Manifest)(nil),    // 29: reprise.program.v1.Manifest
-	(*programpb.SentRequest)(nil), // 30: reprise.program.v1.SentRequest
-	(*Cancellation)(nil),          // 31: reprise.engine.v1.Cancellation
-	(*Start)(nil),                 // 32: reprise.engine.v1.Start
-	(*programpb.SelectCase)(nil),  // 33: reprise.program.v1.SelectCase
-	(*programpb.Choice)(nil),      // 34: reprise.program.v1.Choice
-	(*QuarantinedRequest)(nil),    // 35: reprise.engine.v1.QuarantinedRequest
-	(*Failure)(nil),               // 36: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),  // 37: reprise.program.v1.OperationKind
-	(*FetchState)(nil),            // 38: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),      // 39: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),   // 40: reprise.program.v1.Operation
-	(*MessageContent)(nil),        // 41: reprise.engine.v1.MessageContent
+	(Phase)(0),                       // 0: reprise.engine.v1.Phase
+	(RetentionCause)(0),              // 1: reprise.engine.v1.RetentionCause
+	(*Root)(nil),                     // 2: reprise.engine.v1.Root
+	(*Stream)(nil),                   // 3: reprise.engine.v1.Stream
+	(*Activation)(nil),               // 4: reprise.engine.v1.Activation
+	(*Deployment)(nil),               // 5: reprise.engine.v1.Deployment
+	(*Transaction)(nil),              // 6: reprise.engine.v1.Transaction
+	(*UnconfirmedReceipt)(nil),       // 7: reprise.engine.v1.UnconfirmedReceipt
+	(*DeadlineExtension)(nil),        // 8: reprise.engine.v1.DeadlineExtension
+	(*StoppedTimer)(nil),             // 9: reprise.engine.v1.StoppedTimer
+	(*Ending)(nil),                   // 10: reprise.engine.v1.Ending
+	(*PendingOperation)(nil),         // 11: reprise.engine.v1.PendingOperation
+	(*Participation)(nil),            // 12: reprise.engine.v1.Participation
+	(*Hold)(nil),                     // 13: reprise.engine.v1.Hold
+	(*LockState)(nil),                // 14: reprise.engine.v1.LockState
+	(*StoredMessage)(nil),            // 15: reprise.engine.v1.StoredMessage
+	(*MessageRetention)(nil),         // 16: reprise.engine.v1.MessageRetention
+	(*Subscription)(nil),             // 17: reprise.engine.v1.Subscription
+	(*Subscribers)(nil),              // 18: reprise.engine.v1.Subscribers
+	(*Subscriber)(nil),               // 19: reprise.engine.v1.Subscriber
+	(*Exclusion)(nil),                // 20: reprise.engine.v1.Exclusion
+	(*BackupCut)(nil),                // 21: reprise.engine.v1.BackupCut
+	(*Restoration)(nil),              // 22: reprise.engine.v1.Restoration
+	(*ShardMap)(nil),                 // 23: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),            // 24: reprise.engine.v1.Configuration
+	(*programpb.MapSchema)(nil),      // 25: reprise.program.v1.MapSchema
+	(*UpgradeState)(nil),             // 26: reprise.engine.v1.UpgradeState
+	(*Placement)(nil),                // 27: reprise.engine.v1.Placement
+	(*Handover)(nil),                 // 28: reprise.engine.v1.Handover
+	(*programpb.Manifest)(nil),       // 29: reprise.program.v1.Manifest
+	(*programpb.SentRequest)(nil),    // 30: reprise.program.v1.SentRequest
+	(*Cancellation)(nil),             // 31: reprise.engine.v1.Cancellation
+	(*Start)(nil),                    // 32: reprise.engine.v1.Start
+	(*programpb.PendingRelease)(nil), // 33: reprise.program.v1.PendingRelease
+	(*programpb.SelectCase)(nil),     // 34: reprise.program.v1.SelectCase
+	(*programpb.Choice)(nil),         // 35: reprise.program.v1.Choice
+	(*QuarantinedRequest)(nil),       // 36: reprise.engine.v1.QuarantinedRequest
+	(*Failure)(nil),                  // 37: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),     // 38: reprise.program.v1.OperationKind
+	(*FetchState)(nil),               // 39: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),         // 40: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),      // 41: reprise.program.v1.Operation
+	(*MessageContent)(nil),           // 42: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2736,30 +2757,31 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	30, // 15: reprise.engine.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
 	31, // 16: reprise.engine.v1.Transaction.cancellation:type_name -> reprise.engine.v1.Cancellation
 	32, // 17: reprise.engine.v1.Transaction.follow_up:type_name -> reprise.engine.v1.Start
-	10, // 18: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	9,  // 19: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	33, // 20: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	34, // 21: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
-	11, // 22: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
-	8,  // 23: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
-	7,  // 24: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	35, // 25: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
-	36, // 26: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	36, // 27: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
-	37, // 28: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	38, // 29: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	13, // 30: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	39, // 31: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	40, // 32: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	41, // 33: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	16, // 34: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
-	1,  // 35: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
-	19, // 36: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	33, // 18: reprise.engine.v1.Transaction.pending_releases:type_name -> reprise.program.v1.PendingRelease
+	10, // 19: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	9,  // 20: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	34, // 21: reprise.engine.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	35, // 22: reprise.engine.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
+	11, // 23: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
+	8,  // 24: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
+	7,  // 25: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
+	36, // 26: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
+	37, // 27: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	37, // 28: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
+	38, // 29: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	39, // 30: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	13, // 31: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	40, // 32: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	41, // 33: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	42, // 34: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	16, // 35: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
+	1,  // 36: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
+	19, // 37: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }

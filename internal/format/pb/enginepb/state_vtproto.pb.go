@@ -349,6 +349,13 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastFollowUp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastFollowUp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.WriteLeaseEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteLeaseEnd))
 		i--
@@ -620,6 +627,32 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PendingReleases) > 0 {
+		for iNdEx := len(m.PendingReleases) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.PendingReleases[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.PendingReleases[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if len(m.UnreleasedGroups) > 0 {
 		var pksize2 int
@@ -2315,6 +2348,10 @@ func (m *Transaction) ResetVT() {
 		}
 		f16 := m.QuarantinedRequests[:0]
 		f17 := m.UnreleasedGroups[:0]
+		for _, mm := range m.PendingReleases {
+			mm.Reset()
+		}
+		f18 := m.PendingReleases[:0]
 		m.Reset()
 		m.Input = f0
 		m.Record = f1
@@ -2334,6 +2371,7 @@ func (m *Transaction) ResetVT() {
 		m.MigrationSequences = f15
 		m.QuarantinedRequests = f16
 		m.UnreleasedGroups = f17
+		m.PendingReleases = f18
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -2522,6 +2560,9 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.WriteLeaseEnd != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteLeaseEnd))
+	}
+	if m.LastFollowUp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastFollowUp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2820,6 +2861,18 @@ func (m *Transaction) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.PendingReleases) > 0 {
+		for _, e := range m.PendingReleases {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4239,6 +4292,25 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WriteLeaseEnd |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastFollowUp", wireType)
+			}
+			m.LastFollowUp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastFollowUp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6213,6 +6285,55 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreleasedGroups", wireType)
 			}
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingReleases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.PendingReleases) == cap(m.PendingReleases) {
+				m.PendingReleases = append(m.PendingReleases, &programpb.PendingRelease{})
+			} else {
+				m.PendingReleases = m.PendingReleases[:len(m.PendingReleases)+1]
+				if m.PendingReleases[len(m.PendingReleases)-1] == nil {
+					m.PendingReleases[len(m.PendingReleases)-1] = &programpb.PendingRelease{}
+				}
+			}
+			if unmarshal, ok := interface{}(m.PendingReleases[len(m.PendingReleases)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PendingReleases[len(m.PendingReleases)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10118,6 +10239,25 @@ func (m *Stream) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastFollowUp", wireType)
+			}
+			m.LastFollowUp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastFollowUp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12081,6 +12221,55 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreleasedGroups", wireType)
 			}
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingReleases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.PendingReleases) == cap(m.PendingReleases) {
+				m.PendingReleases = append(m.PendingReleases, &programpb.PendingRelease{})
+			} else {
+				m.PendingReleases = m.PendingReleases[:len(m.PendingReleases)+1]
+				if m.PendingReleases[len(m.PendingReleases)-1] == nil {
+					m.PendingReleases[len(m.PendingReleases)-1] = &programpb.PendingRelease{}
+				}
+			}
+			if unmarshal, ok := interface{}(m.PendingReleases[len(m.PendingReleases)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PendingReleases[len(m.PendingReleases)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

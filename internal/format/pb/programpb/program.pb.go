@@ -1235,8 +1235,10 @@ type Effect struct {
 	// START: the digests of the deployments that are tried in order if the newest refuses the child. Workers leave it
 	// empty, and the home group adds it for the participant.
 	FallbackDeployments [][]byte `protobuf:"bytes,15,rep,name=fallback_deployments,json=fallbackDeployments,proto3" json:"fallback_deployments,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// START: also added by the home group; see reprise.engine.v1.Transaction.
+	PendingReleases []*PendingRelease `protobuf:"bytes,16,rep,name=pending_releases,json=pendingReleases,proto3" json:"pending_releases,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Effect) Reset() {
@@ -1367,6 +1369,67 @@ func (x *Effect) GetFallbackDeployments() [][]byte {
 	return nil
 }
 
+func (x *Effect) GetPendingReleases() []*PendingRelease {
+	if x != nil {
+		return x.PendingReleases
+	}
+	return nil
+}
+
+// PendingRelease is an abort that was reported before the group owner had confirmed it.
+type PendingRelease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner uint32                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The home group and the number of the abort's follow-up.
+	FollowUp      uint64 `protobuf:"fixed64,2,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingRelease) Reset() {
+	*x = PendingRelease{}
+	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingRelease) ProtoMessage() {}
+
+func (x *PendingRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingRelease.ProtoReflect.Descriptor instead.
+func (*PendingRelease) Descriptor() ([]byte, []int) {
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PendingRelease) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *PendingRelease) GetFollowUp() uint64 {
+	if x != nil {
+		return x.FollowUp
+	}
+	return 0
+}
+
 // Completion is how an execution ended. Equal executions must encode to equal bytes.
 type Completion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1384,7 +1447,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1459,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1472,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{10}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Completion) GetErrorCode() string {
@@ -1478,7 +1541,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1553,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1566,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{11}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Task) GetKind() TaskKind {
@@ -1615,7 +1678,7 @@ type LoggedFetch struct {
 
 func (x *LoggedFetch) Reset() {
 	*x = LoggedFetch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1690,7 @@ func (x *LoggedFetch) String() string {
 func (*LoggedFetch) ProtoMessage() {}
 
 func (x *LoggedFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1703,7 @@ func (x *LoggedFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedFetch.ProtoReflect.Descriptor instead.
 func (*LoggedFetch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{12}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LoggedFetch) GetOperation() uint32 {
@@ -1692,7 +1755,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1767,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1780,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{13}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Step) GetOperations() []*Operation {
@@ -1832,7 +1895,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1907,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1920,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{14}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reading) GetSubject() string {
@@ -1914,7 +1977,7 @@ type GoType struct {
 
 func (x *GoType) Reset() {
 	*x = GoType{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1989,7 @@ func (x *GoType) String() string {
 func (*GoType) ProtoMessage() {}
 
 func (x *GoType) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2002,7 @@ func (x *GoType) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoType.ProtoReflect.Descriptor instead.
 func (*GoType) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{15}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GoType) GetKind() string {
@@ -1970,7 +2033,7 @@ type GoMember struct {
 
 func (x *GoMember) Reset() {
 	*x = GoMember{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2045,7 @@ func (x *GoMember) String() string {
 func (*GoMember) ProtoMessage() {}
 
 func (x *GoMember) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[16]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2058,7 @@ func (x *GoMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoMember.ProtoReflect.Descriptor instead.
 func (*GoMember) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{16}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GoMember) GetName() string {
@@ -2037,7 +2100,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2112,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[17]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2125,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{17}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TaskResult) GetStep() []byte {
@@ -2123,7 +2186,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2198,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[18]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2211,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{18}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Manifest) GetProtocolVersion() uint32 {
@@ -2235,7 +2298,7 @@ type MapSchema struct {
 
 func (x *MapSchema) Reset() {
 	*x = MapSchema{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[19]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2310,7 @@ func (x *MapSchema) String() string {
 func (*MapSchema) ProtoMessage() {}
 
 func (x *MapSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[19]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2323,7 @@ func (x *MapSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapSchema.ProtoReflect.Descriptor instead.
 func (*MapSchema) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{19}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MapSchema) GetName() string {
@@ -2300,7 +2363,7 @@ type TaskBatch struct {
 
 func (x *TaskBatch) Reset() {
 	*x = TaskBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[20]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2375,7 @@ func (x *TaskBatch) String() string {
 func (*TaskBatch) ProtoMessage() {}
 
 func (x *TaskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[20]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2388,7 @@ func (x *TaskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskBatch.ProtoReflect.Descriptor instead.
 func (*TaskBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{20}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TaskBatch) GetTasks() []*Task {
@@ -2345,7 +2408,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[21]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2420,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[21]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2433,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{21}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ResultBatch) GetResults() []*TaskResult {
@@ -2475,7 +2538,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\rsent_requests\x18\x04 \x03(\v2\x1f.reprise.program.v1.SentRequestR\fsentRequests\x12 \n" +
 	"\ffollow_up_id\x18\x05 \x01(\tR\n" +
 	"followUpId\x122\n" +
-	"\x15committed_stage_count\x18\x06 \x01(\rR\x13committedStageCount\"\xff\x03\n" +
+	"\x15committed_stage_count\x18\x06 \x01(\rR\x13committedStageCount\"\xce\x04\n" +
 	"\x06Effect\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.reprise.program.v1.EffectKindR\x04kind\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x14\n" +
@@ -2493,7 +2556,11 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\rtopic_cursors\x18\v \x03(\v2\x1e.reprise.program.v1.SelectCaseR\ftopicCursors\x12+\n" +
 	"\x11reservation_index\x18\f \x01(\rR\x10reservationIndex\x12\x1b\n" +
 	"\tfollow_up\x18\r \x01(\fR\bfollowUp\x121\n" +
-	"\x14fallback_deployments\x18\x0f \x03(\fR\x13fallbackDeployments\"\xd3\x01\n" +
+	"\x14fallback_deployments\x18\x0f \x03(\fR\x13fallbackDeployments\x12M\n" +
+	"\x10pending_releases\x18\x10 \x03(\v2\".reprise.program.v1.PendingReleaseR\x0fpendingReleases\"C\n" +
+	"\x0ePendingRelease\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x1b\n" +
+	"\tfollow_up\x18\x02 \x01(\x06R\bfollowUp\"\xd3\x01\n" +
 	"\n" +
 	"Completion\x12\x1d\n" +
 	"\n" +
@@ -2640,34 +2707,35 @@ func file_reprise_program_v1_program_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_program_v1_program_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_program_v1_program_proto_goTypes = []any{
-	(OperationKind)(0),  // 0: reprise.program.v1.OperationKind
-	(ChoiceStatus)(0),   // 1: reprise.program.v1.ChoiceStatus
-	(EffectKind)(0),     // 2: reprise.program.v1.EffectKind
-	(TaskKind)(0),       // 3: reprise.program.v1.TaskKind
-	(*Operation)(nil),   // 4: reprise.program.v1.Operation
-	(*SelectCase)(nil),  // 5: reprise.program.v1.SelectCase
-	(*Attribute)(nil),   // 6: reprise.program.v1.Attribute
-	(*Choice)(nil),      // 7: reprise.program.v1.Choice
-	(*StageStart)(nil),  // 8: reprise.program.v1.StageStart
-	(*Rejection)(nil),   // 9: reprise.program.v1.Rejection
-	(*Record)(nil),      // 10: reprise.program.v1.Record
-	(*SentRequest)(nil), // 11: reprise.program.v1.SentRequest
-	(*Abort)(nil),       // 12: reprise.program.v1.Abort
-	(*Effect)(nil),      // 13: reprise.program.v1.Effect
-	(*Completion)(nil),  // 14: reprise.program.v1.Completion
-	(*Task)(nil),        // 15: reprise.program.v1.Task
-	(*LoggedFetch)(nil), // 16: reprise.program.v1.LoggedFetch
-	(*Step)(nil),        // 17: reprise.program.v1.Step
-	(*Reading)(nil),     // 18: reprise.program.v1.Reading
-	(*GoType)(nil),      // 19: reprise.program.v1.GoType
-	(*GoMember)(nil),    // 20: reprise.program.v1.GoMember
-	(*TaskResult)(nil),  // 21: reprise.program.v1.TaskResult
-	(*Manifest)(nil),    // 22: reprise.program.v1.Manifest
-	(*MapSchema)(nil),   // 23: reprise.program.v1.MapSchema
-	(*TaskBatch)(nil),   // 24: reprise.program.v1.TaskBatch
-	(*ResultBatch)(nil), // 25: reprise.program.v1.ResultBatch
+	(OperationKind)(0),     // 0: reprise.program.v1.OperationKind
+	(ChoiceStatus)(0),      // 1: reprise.program.v1.ChoiceStatus
+	(EffectKind)(0),        // 2: reprise.program.v1.EffectKind
+	(TaskKind)(0),          // 3: reprise.program.v1.TaskKind
+	(*Operation)(nil),      // 4: reprise.program.v1.Operation
+	(*SelectCase)(nil),     // 5: reprise.program.v1.SelectCase
+	(*Attribute)(nil),      // 6: reprise.program.v1.Attribute
+	(*Choice)(nil),         // 7: reprise.program.v1.Choice
+	(*StageStart)(nil),     // 8: reprise.program.v1.StageStart
+	(*Rejection)(nil),      // 9: reprise.program.v1.Rejection
+	(*Record)(nil),         // 10: reprise.program.v1.Record
+	(*SentRequest)(nil),    // 11: reprise.program.v1.SentRequest
+	(*Abort)(nil),          // 12: reprise.program.v1.Abort
+	(*Effect)(nil),         // 13: reprise.program.v1.Effect
+	(*PendingRelease)(nil), // 14: reprise.program.v1.PendingRelease
+	(*Completion)(nil),     // 15: reprise.program.v1.Completion
+	(*Task)(nil),           // 16: reprise.program.v1.Task
+	(*LoggedFetch)(nil),    // 17: reprise.program.v1.LoggedFetch
+	(*Step)(nil),           // 18: reprise.program.v1.Step
+	(*Reading)(nil),        // 19: reprise.program.v1.Reading
+	(*GoType)(nil),         // 20: reprise.program.v1.GoType
+	(*GoMember)(nil),       // 21: reprise.program.v1.GoMember
+	(*TaskResult)(nil),     // 22: reprise.program.v1.TaskResult
+	(*Manifest)(nil),       // 23: reprise.program.v1.Manifest
+	(*MapSchema)(nil),      // 24: reprise.program.v1.MapSchema
+	(*TaskBatch)(nil),      // 25: reprise.program.v1.TaskBatch
+	(*ResultBatch)(nil),    // 26: reprise.program.v1.ResultBatch
 }
 var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	0,  // 0: reprise.program.v1.Operation.kind:type_name -> reprise.program.v1.OperationKind
@@ -2687,23 +2755,24 @@ var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	2,  // 14: reprise.program.v1.Effect.kind:type_name -> reprise.program.v1.EffectKind
 	6,  // 15: reprise.program.v1.Effect.attributes:type_name -> reprise.program.v1.Attribute
 	5,  // 16: reprise.program.v1.Effect.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	13, // 17: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
-	3,  // 18: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
-	16, // 19: reprise.program.v1.Task.logged_fetches:type_name -> reprise.program.v1.LoggedFetch
-	7,  // 20: reprise.program.v1.Task.reply:type_name -> reprise.program.v1.Choice
-	4,  // 21: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
-	9,  // 22: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
-	18, // 23: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
-	19, // 24: reprise.program.v1.Step.go_types:type_name -> reprise.program.v1.GoType
-	20, // 25: reprise.program.v1.GoType.members:type_name -> reprise.program.v1.GoMember
-	23, // 26: reprise.program.v1.Manifest.map_schemas:type_name -> reprise.program.v1.MapSchema
-	15, // 27: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
-	21, // 28: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	14, // 17: reprise.program.v1.Effect.pending_releases:type_name -> reprise.program.v1.PendingRelease
+	13, // 18: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
+	3,  // 19: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
+	17, // 20: reprise.program.v1.Task.logged_fetches:type_name -> reprise.program.v1.LoggedFetch
+	7,  // 21: reprise.program.v1.Task.reply:type_name -> reprise.program.v1.Choice
+	4,  // 22: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
+	9,  // 23: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
+	19, // 24: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
+	20, // 25: reprise.program.v1.Step.go_types:type_name -> reprise.program.v1.GoType
+	21, // 26: reprise.program.v1.GoType.members:type_name -> reprise.program.v1.GoMember
+	24, // 27: reprise.program.v1.Manifest.map_schemas:type_name -> reprise.program.v1.MapSchema
+	16, // 28: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
+	22, // 29: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_reprise_program_v1_program_proto_init() }
@@ -2712,14 +2781,14 @@ func file_reprise_program_v1_program_proto_init() {
 		return
 	}
 	file_reprise_program_v1_program_proto_msgTypes[0].OneofWrappers = []any{}
-	file_reprise_program_v1_program_proto_msgTypes[13].OneofWrappers = []any{}
+	file_reprise_program_v1_program_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_program_v1_program_proto_rawDesc), len(file_reprise_program_v1_program_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

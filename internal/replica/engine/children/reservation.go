@@ -19,7 +19,7 @@ func DecodeStart(encodedEffect []byte) *enginepb.Start {
 	tables.DecodeMessage(encodedEffect, details)
 	return &enginepb.Start{
 		Id: details.Id, Program: details.Program, Input: details.Value, Duration: details.Duration,
-		Annotations: annotations.EncodeLabels(details.Attributes),
+		Annotations: annotations.EncodeLabels(details.Attributes), PendingReleases: details.PendingReleases,
 	}
 }
 

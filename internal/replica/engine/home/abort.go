@@ -186,9 +186,10 @@ func (s *State) modifyFollowUp(parent *Transaction) *Transaction {
 	return nil
 }
 
-// awaitsParentRelease reports whether t is a follow-up whose steps are void, because its parent may still have local holds.
+// awaitsParentRelease reports whether the steps of t are void, because an aborted ancestor may still have local holds.
 func (s *State) awaitsParentRelease(t *Transaction) bool {
-	return len(t.ParentAbort) > 0 && s.participant.AwaitsPredecessor(t.local.GetReference())
+	return len(t.ParentAbort) > 0 && s.participant.AwaitsPredecessor(t.local.GetReference()) ||
+		len(t.PendingReleases) > 0 && s.participant.AwaitsPredecessor(t.findPendingRelease(s.Group))
 }
 
 const firstVersionWithSentRequests = 5

@@ -42,7 +42,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 		len(t.CancelledFetches)+len(t.UnconfirmedReceipts) > 0
 	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil || t.ScanNumber != 0 ||
 		t.RetentionStartTime != 0 || t.RetentionEndTime != 0 || t.AncestorStartTime != 0 || len(t.FollowUpReservations) > 0 ||
-		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations)+len(t.UnreleasedGroups) > 0 || t.AwaitsArchivedAbort
+		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations)+len(t.UnreleasedGroups)+len(t.PendingReleases) > 0 || t.AwaitsArchivedAbort
 	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.QuarantinedRequests)+len(t.MigrationSequences) > 0
 	flags := tables.EncodeFlag(transactionIsRunnable, t.Runnable) |
 		tables.EncodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
@@ -77,7 +77,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 			FollowUpReservations: t.FollowUpReservations, ScanNumber: t.ScanNumber, UnreleasedGroups: t.UnreleasedGroups,
 			RetentionStartTime: t.RetentionStartTime, RetentionEndTime: t.RetentionEndTime, AncestorStartTime: t.AncestorStartTime,
 			CancelledFetches: t.CancelledFetches, Annotations: t.Annotations, AwaitsArchivedAbort: t.AwaitsArchivedAbort,
-			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts,
+			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts, PendingReleases: t.PendingReleases,
 			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, SentRequests: t.SentRequests,
 			MissedDeadline: t.MissedDeadline, FollowUp: t.FollowUp, ParentAbort: t.ParentAbort, QuarantinedRequests: t.QuarantinedRequests,
 		})
@@ -118,7 +118,7 @@ func (t *Transaction) DecodeCell(content []byte) {
 		t.ForbidsAbort, t.Cancellation, t.SentRequests = extension.ForbidsAbort, extension.Cancellation, extension.SentRequests
 		t.MissedDeadline, t.FollowUp, t.ParentAbort = extension.MissedDeadline, extension.FollowUp, extension.ParentAbort
 		t.TopicCursors, t.RecentRejections, t.Annotations = extension.TopicCursors, extension.RecentRejections, extension.Annotations
-		t.QuarantinedRequests, t.MigrationSequences = extension.QuarantinedRequests, extension.MigrationSequences
+		t.QuarantinedRequests, t.MigrationSequences, t.PendingReleases = extension.QuarantinedRequests, extension.MigrationSequences, extension.PendingReleases
 		t.StoppedTimers, t.RejectedOperations, t.UnreleasedGroups = extension.StoppedTimers, extension.RejectedOperations, extension.UnreleasedGroups
 		t.RetentionStartTime, t.RetentionEndTime, t.AncestorStartTime = extension.RetentionStartTime, extension.RetentionEndTime, extension.AncestorStartTime
 		t.DeadlineExtensions, t.ScanNumber, t.FollowUpReservations = extension.DeadlineExtensions, extension.ScanNumber, extension.FollowUpReservations

@@ -280,6 +280,7 @@ func (s *State) reportAbort(t *Transaction) {
 	if timer := t.getArchivalTimer(); s.timers.Contains(timer) {
 		s.timers.Delete(timer)
 	}
+	s.recordPendingReleases(t)
 	s.resumeFollowUp(t)
 	outcome := s.History.NewOutcome()
 	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message

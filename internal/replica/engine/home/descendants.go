@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
@@ -11,7 +12,8 @@ import (
 
 // An owner that has deferred an abort delays only the requests of its follow-up. The next stage, the children and the follow-up of
 // that one must find the holds released too. So an outcome that starts them waits until the abort is reported, and then involves each
-// owner that still has the abort in its queue. An owner that is silent until ReleaseTimeout delays nothing further.
+// owner that still has the abort in its queue. An owner that is silent until ReleaseTimeout delays no outcome. The descendants
+// inherit a PendingRelease instead, and that owner returns their requests until it has applied the abort.
 
 // startsTransaction reports whether step ends a program with a commit that starts a next stage or a child.
 func startsTransaction(step *progress.Step) bool {
@@ -45,6 +47,39 @@ func (s *State) addUnreleasedGroups(t *Transaction) {
 			t.addParticipant(int(group))
 		}
 	}
+}
+
+// recordPendingReleases is part of the report of the abort of parent. Transactions share such lists, so none is modified.
+func (s *State) recordPendingReleases(parent *Transaction) {
+	followUp := s.modifyFollowUp(parent)
+	if followUp == nil {
+		return
+	}
+	owners := s.listAwaitedOwners(followUp) // If there is one, followUp is in its first stage.
+	followUp.PendingReleases = slices.DeleteFunc(slices.Clone(followUp.PendingReleases), func(earlier *programpb.PendingRelease) bool {
+		return slices.Contains(owners, earlier.Owner)
+	})
+	for _, owner := range owners {
+		followUp.PendingReleases = append(followUp.PendingReleases, &programpb.PendingRelease{Owner: owner, FollowUp: followUp.local.GetReference()})
+	}
+}
+
+// findPendingRelease returns the PendingRelease.FollowUp of t for owner, or zero.
+func (t *Transaction) findPendingRelease(owner int) core.Reference {
+	for _, release := range t.PendingReleases {
+		if int(release.Owner) == owner {
+			return release.FollowUp
+		}
+	}
+	return 0
+}
+
+// listReleasesOfChildren ends the inheritance at the children of a follow-up, so that an endless chain of starts does not keep it.
+func (t *Transaction) listReleasesOfChildren() []*programpb.PendingRelease {
+	if len(t.ParentAbort) == 0 {
+		return nil
+	}
+	return t.PendingReleases
 }
 
 // HandleRemoteAborted handles an ABORTED.

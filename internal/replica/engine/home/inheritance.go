@@ -19,6 +19,7 @@ func (t *Transaction) inheritFromStage(previous *Transaction, now int64) {
 	t.MissedDeadline, t.DeadlineExtensions, t.ScanNumber = previous.MissedDeadline, previous.DeadlineExtensions, previous.getScanNumber()
 	t.ParentAbort, t.AncestorStartTime = bytes.Clone(previous.ParentAbort), previous.AncestorStartTime
 	t.MigrationSequences, t.TopicCursors = previous.listFallbackSequences(), cloneCursors(previous.TopicCursors)
+	t.PendingReleases = previous.PendingReleases
 	if !previous.HasDeadline() {
 		t.RetentionStartTime, t.RetentionEndTime = previous.StartTime, max(previous.RetentionEndTime, now+limits.DefaultDeadline.Microseconds())
 	}
@@ -34,6 +35,6 @@ func (t *Transaction) encodeLabels() []byte {
 
 // inheritFromParent fills the new follow-up t from its aborted parent.
 func (t *Transaction) inheritFromParent(parent *Transaction) {
-	t.Deployment, t.Annotations = parent.Deployment, parent.encodeLabels()
+	t.Deployment, t.Annotations, t.PendingReleases = parent.Deployment, parent.encodeLabels(), parent.PendingReleases
 	t.MigrationSequences, t.AncestorStartTime = parent.listFallbackSequences(), cmp.Or(parent.AncestorStartTime, parent.StartTime)
 }

@@ -60,6 +60,7 @@ var transactionFieldRules = map[protoreflect.Name]fieldRules{
 	"awaits_archived_abort": {exportField: notExported},
 	// They follow from the participants of the parent. A move or an upgrade waits for every deferred abort that has a follow-up.
 	"unreleased_groups": {exportField: notExported},
+	"pending_releases":  {stage: copied, followUp: copied, exportField: notExported},
 	// The cursors of scans end with a move or an upgrade.
 	"scan_number": {stage: derived, exportField: notExported},
 	// Retention begins with the first stage, and ends no earlier than limits.DefaultDeadline after the present one began.

@@ -226,7 +226,7 @@ func (s *State) ApplyMigration(migration *enginepb.Migration) {
 	}
 }
 
-// addFallbacks names the fallbacks in each start of t.
+// addFallbacks names the fallbacks and the pending releases in each start of t.
 func (s *State) addFallbacks(t *Transaction, effects []progress.Effect) {
 	var program string
 	var encodedFallback []byte
@@ -241,7 +241,9 @@ func (s *State) addFallbacks(t *Transaction, effects []progress.Effect) {
 		}
 		if details.Program != program {
 			program = details.Program
-			encodedFallback = wire.Encode(&programpb.Effect{FallbackDeployments: s.catalog.SelectFallbacks(&t.Transaction, t.listFallbackSequences(), program)})
+			encodedFallback = wire.Encode(&programpb.Effect{
+				FallbackDeployments: s.catalog.SelectFallbacks(&t.Transaction, t.listFallbackSequences(), program), PendingReleases: t.listReleasesOfChildren(),
+			})
 		}
 		e.Encoded = slices.Concat(e.Encoded, encodedFallback)
 	}

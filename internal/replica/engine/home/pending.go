@@ -101,13 +101,14 @@ func (s *State) sendRequest(
 	if group == s.Group {
 		s.participant.HandleRequest(&t.local, requested, cases, s.getLocalTimeout(pending), 0, 0)
 	} else {
-		s.exchange.SendMessage(group, s.newRemoteRequest(t, pending, requested))
+		s.exchange.SendMessage(group, s.newRemoteRequest(t, pending, group, requested))
 	}
 }
 
-func (s *State) newRemoteRequest(t *Transaction, pending *enginepb.PendingOperation, requested *progress.Request) *exchange.Message {
+func (s *State) newRemoteRequest(t *Transaction, pending *enginepb.PendingOperation, owner int, requested *progress.Request) *exchange.Message {
 	message := s.exchange.NewMessage(exchange.KindRequest, t.Number)
 	message.Request = requested
+	message.Sequence = t.findPendingRelease(owner)
 	if requested.IsWait() {
 		s.exchange.WriteTimeout(message, pending)
 		message.TimeToDeadline = s.getTimeToDeadline(t)

@@ -43,6 +43,9 @@ func (s *State) startTransaction(start *enginepb.Start, step *progress.Step) uin
 	}
 	t := s.createTransaction(s.TakeSequence())
 	t.Deployment, t.StartDigest, t.Annotations = start.Deployment, start.StartDigest, bytes.Clone(start.Annotations)
+	for _, release := range start.PendingReleases {
+		t.PendingReleases = append(t.PendingReleases, &programpb.PendingRelease{Owner: release.Owner, FollowUp: release.FollowUp})
+	}
 	s.openTransaction(t, start)
 	if deployment := s.catalog.GetDeployment(t.Deployment); deployment != nil {
 		// A failure of paused code must not end the transaction. InvalidArgument is the leader's refusal of the start.
@@ -54,7 +57,7 @@ func (s *State) startTransaction(start *enginepb.Start, step *progress.Step) uin
 			return t.Number
 		}
 	}
-	if start.DefersStep {
+	if start.DefersStep || s.awaitsParentRelease(t) {
 		t.Runnable, t.CancellationDisabled = true, step.CancellationDisabled && !step.IsMalformed
 		s.reportRunnable(t)
 		return t.Number

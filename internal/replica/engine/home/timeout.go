@@ -112,7 +112,7 @@ func (s *State) RepeatRequest(owner int, returned *exchange.Message) {
 	if pending == nil {
 		return
 	}
-	message := s.newRemoteRequest(t, pending, returned.Request)
+	message := s.newRemoteRequest(t, pending, owner, returned.Request)
 	message.Timeout = cmp.Or(returned.Timeout, message.Timeout)
 	s.exchange.SendMessage(owner, message)
 	if t.findAwaited(pending.Id) != nil {

@@ -154,6 +154,9 @@ func (s *State) ApplyStartCheck(check *enginepb.StartCheck) {
 func (s *State) HandleOutcome(source int, message *exchange.Message) {
 	transaction := core.NewReference(source, message.Transaction)
 	successor := core.NewReference(source, message.Sequence)
+	if stream := s.Root.Streams[source]; message.Kind == exchange.KindAbort {
+		stream.LastFollowUp = max(stream.LastFollowUp, message.Sequence)
+	}
 	p, work := s.holds.ModifyParticipation(transaction), 0
 	if p != nil {
 		work = max(0, len(p.Holds)+len(p.Effects)-core.FreeOutcomeWork) + s.GetByteWork(p.SumEffectBytes())

@@ -41,7 +41,7 @@ func (s *State) HandleRelease(p *holds.Participation, operationID uint32) {
 // HandleRemoteRequest handles a REQUEST from the group home.
 func (s *State) HandleRemoteRequest(home int, message *exchange.Message) {
 	transaction := core.NewReference(home, message.Transaction)
-	if s.AwaitsPredecessor(transaction) {
+	if s.AwaitsPredecessor(transaction) || s.awaitsAbort(message.Sequence) {
 		returned := s.exchange.NewMessage(exchange.KindReturnRequest, message.Transaction)
 		returned.Request, returned.Timeout = message.Request, message.Timeout
 		s.exchange.SendMessage(home, returned)

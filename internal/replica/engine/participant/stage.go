@@ -30,6 +30,13 @@ func (s *State) AwaitsPredecessor(transaction core.Reference) bool {
 	return s.tasks.HasTasks(tasks.Control) && s.tasks.Contains(tasks.New(tasks.Successor, transaction, 0))
 }
 
+// awaitsAbort reports whether the abort that has started followUp, which may be zero, is still in its stream or deferred. A group
+// sends its aborts in the order of their follow-ups.
+func (s *State) awaitsAbort(followUp core.Reference) bool {
+	home, number := core.SplitReference(followUp)
+	return number != 0 && (s.Root.Streams[home].LastFollowUp < number || s.AwaitsPredecessor(followUp))
+}
+
 // checkKeepEffect returns a failure unless the reservations of p cover kept, and the debit of its counter.
 func checkKeepEffect(p *holds.Participation, kept *progress.Effect, debits map[string]int64) *enginepb.Failure {
 	if remaining := p.SumGrants(kept.Address).Reserved - debits[string(kept.Address)]; kept.Delta > remaining {

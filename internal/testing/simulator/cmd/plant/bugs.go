@@ -202,7 +202,7 @@ var bugs = []bug{
 	{"follow-up-of-committed-stage", "program/execution/stage.go", "if e.stage.isFollowUpProvisional {", "if false {"},
 	{"cancel-overtakes-returned-wait", "replica/engine/home/timeout.go", "s.repeatAllChecks(t)", ""},
 	{"follow-up-loses-fallback", "replica/engine/catalog/start_days.go", "cmp.Or(t.AncestorStartTime, t.StartTime)", "cmp.Or(t.StartTime)"},
-	{"request-overtakes-release", "replica/engine/participant/request.go", "if s.AwaitsPredecessor(transaction) {", "if false {"},
+	{"request-overtakes-release", "replica/engine/participant/request.go", "if s.AwaitsPredecessor(transaction) || ", "if "},
 	{"retention-never-ends", "replica/engine/catalog/start_days.go", "if HasDeadline(t) {", "if true {"},
 	{"message-to-other-recipient", "replica/engine/channel/receive.go", " && isPermittedReceiver(p, m.Content)", ""},
 	{"patch-without-marker", "replica/engine/home/migration.go", "SkippedPatches: step.SkippedPatches,", ""},
