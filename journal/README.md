@@ -415,6 +415,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A group without a majority state names no remedy if one replica has halted](missing-alarm-after-halted-replica.md)
 - [A move dropped the fallbacks of a migration, and the earliest deadline](move-drops-fallbacks-and-deadline.md)
 - [A move built a command larger than a log entry](move-exceeds-entry.md)
+- [A move revoked `quarantine release`](move-revoked-a-release.md)
 - [A new leader retries a failed request during a cancellation](new-leader-retries-during-cancellation.md)
 - [A new leader skipped an equally loaded replica](new-leader-skips-loaded-replica.md)
 - [A non-idempotent retry lets a cancellation overtake a remote lock](non-idempotent-retry-hides-remote-lock.md)

@@ -818,6 +818,8 @@ type Transaction struct {
 	UnreleasedGroups []uint32 `protobuf:"varint,210,rep,packed,name=unreleased_groups,json=unreleasedGroups,proto3" json:"unreleased_groups,omitempty"`
 	// In a follow-up and its descendants: at most one for each owner, which serves their requests only after that abort.
 	PendingReleases []*programpb.PendingRelease `protobuf:"bytes,211,rep,name=pending_releases,json=pendingReleases,proto3" json:"pending_releases,omitempty"`
+	// Restoration.backup_id, if an operator has undone the abort that the source of that restore has reported.
+	UndoneAbortBackupId string `protobuf:"bytes,212,opt,name=undone_abort_backup_id,json=undoneAbortBackupId,proto3" json:"undone_abort_backup_id,omitempty"`
 	// An encoded reprise.history.v1.Annotations.
 	Annotations []byte `protobuf:"bytes,106,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	// Every group that was sent a request or an effect, in ascending order.
@@ -1081,6 +1083,13 @@ func (x *Transaction) GetPendingReleases() []*programpb.PendingRelease {
 		return x.PendingReleases
 	}
 	return nil
+}
+
+func (x *Transaction) GetUndoneAbortBackupId() string {
+	if x != nil {
+		return x.UndoneAbortBackupId
+	}
+	return ""
 }
 
 func (x *Transaction) GetAnnotations() []byte {
@@ -2493,7 +2502,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
 	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\x12*\n" +
-	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\x97\x11\n" +
+	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xcd\x11\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2527,7 +2536,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fparent_abort\x18i \x01(\fR\vparentAbort\x122\n" +
 	"\x15awaits_archived_abort\x18q \x01(\bR\x13awaitsArchivedAbort\x12,\n" +
 	"\x11unreleased_groups\x18\xd2\x01 \x03(\rR\x10unreleasedGroups\x12N\n" +
-	"\x10pending_releases\x18\xd3\x01 \x03(\v2\".reprise.program.v1.PendingReleaseR\x0fpendingReleases\x12 \n" +
+	"\x10pending_releases\x18\xd3\x01 \x03(\v2\".reprise.program.v1.PendingReleaseR\x0fpendingReleases\x124\n" +
+	"\x16undone_abort_backup_id\x18\xd4\x01 \x01(\tR\x13undoneAbortBackupId\x12 \n" +
 	"\vannotations\x18j \x01(\fR\vannotations\x12\"\n" +
 	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x121\n" +
 	"\x06ending\x18\x0f \x01(\v2\x19.reprise.engine.v1.EndingR\x06ending\x12+\n" +

@@ -1531,6 +1531,7 @@ type Transaction struct {
 	HoldMessage         string   `protobuf:"bytes,109,opt,name=hold_message,json=holdMessage,proto3" json:"hold_message,omitempty"`
 	HasReturned         bool     `protobuf:"varint,110,opt,name=has_returned,json=hasReturned,proto3" json:"has_returned,omitempty"`
 	CancelledOperations []uint32 `protobuf:"varint,111,rep,packed,name=cancelled_operations,json=cancelledOperations,proto3" json:"cancelled_operations,omitempty"`
+	UndoneAbortBackupId string   `protobuf:"bytes,212,opt,name=undone_abort_backup_id,json=undoneAbortBackupId,proto3" json:"undone_abort_backup_id,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1920,6 +1921,13 @@ func (x *Transaction) GetCancelledOperations() []uint32 {
 		return x.CancelledOperations
 	}
 	return nil
+}
+
+func (x *Transaction) GetUndoneAbortBackupId() string {
+	if x != nil {
+		return x.UndoneAbortBackupId
+	}
+	return ""
 }
 
 // Cancellation, AwaitedOperation and GroupCut are as in reprise.engine.v1.
@@ -3722,7 +3730,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x15origin_monotonic_time\x18f \x01(\x03R\x13originMonotonicTime\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xf9\x12\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xaf\x13\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3780,7 +3788,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\thold_code\x18l \x01(\tR\bholdCode\x12!\n" +
 	"\fhold_message\x18m \x01(\tR\vholdMessage\x12!\n" +
 	"\fhas_returned\x18n \x01(\bR\vhasReturned\x121\n" +
-	"\x14cancelled_operations\x18o \x03(\rR\x13cancelledOperations\"\xcf\x02\n" +
+	"\x14cancelled_operations\x18o \x03(\rR\x13cancelledOperations\x124\n" +
+	"\x16undone_abort_backup_id\x18\xd4\x01 \x01(\tR\x13undoneAbortBackupId\"\xcf\x02\n" +
 	"\fCancellation\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12!\n" +

@@ -43,6 +43,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 	hasExtension = hasExtension || t.ForbidsAbort || t.Cancellation != nil || t.MissedDeadline != 0 || t.FollowUp != nil || t.ScanNumber != 0 ||
 		t.RetentionStartTime != 0 || t.RetentionEndTime != 0 || t.AncestorStartTime != 0 || len(t.FollowUpReservations) > 0 ||
 		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations)+len(t.UnreleasedGroups)+len(t.PendingReleases) > 0 || t.AwaitsArchivedAbort
+	hasExtension = hasExtension || t.UndoneAbortBackupId != ""
 	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.QuarantinedRequests)+len(t.MigrationSequences) > 0
 	flags := tables.EncodeFlag(transactionIsRunnable, t.Runnable) |
 		tables.EncodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
@@ -78,7 +79,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 			RetentionStartTime: t.RetentionStartTime, RetentionEndTime: t.RetentionEndTime, AncestorStartTime: t.AncestorStartTime,
 			CancelledFetches: t.CancelledFetches, Annotations: t.Annotations, AwaitsArchivedAbort: t.AwaitsArchivedAbort,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts, PendingReleases: t.PendingReleases,
-			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, SentRequests: t.SentRequests,
+			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, SentRequests: t.SentRequests, UndoneAbortBackupId: t.UndoneAbortBackupId,
 			MissedDeadline: t.MissedDeadline, FollowUp: t.FollowUp, ParentAbort: t.ParentAbort, QuarantinedRequests: t.QuarantinedRequests,
 		})
 	}
@@ -116,6 +117,7 @@ func (t *Transaction) DecodeCell(content []byte) {
 	if flags&transactionHasExtension != 0 {
 		extension := tables.ReadMessage[enginepb.Transaction](r)
 		t.ForbidsAbort, t.Cancellation, t.SentRequests = extension.ForbidsAbort, extension.Cancellation, extension.SentRequests
+		t.UndoneAbortBackupId = extension.UndoneAbortBackupId
 		t.MissedDeadline, t.FollowUp, t.ParentAbort = extension.MissedDeadline, extension.FollowUp, extension.ParentAbort
 		t.TopicCursors, t.RecentRejections, t.Annotations = extension.TopicCursors, extension.RecentRejections, extension.Annotations
 		t.QuarantinedRequests, t.MigrationSequences, t.PendingReleases = extension.QuarantinedRequests, extension.MigrationSequences, extension.PendingReleases

@@ -43,7 +43,7 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 		RetentionStartTime: t.RetentionStartTime, RetentionEndTime: t.RetentionEndTime,
 		ForbidsAbort: t.ForbidsAbort, SentRequests: t.SentRequests, MissedDeadline: t.MissedDeadline,
 		FollowUp: core.ExportStart(t.FollowUp), FollowUpReservations: t.FollowUpReservations, ParentAbort: t.ParentAbort, Annotations: t.Annotations,
-		Cancellation: exportCancellation(t.Cancellation),
+		Cancellation: exportCancellation(t.Cancellation), UndoneAbortBackupId: t.UndoneAbortBackupId,
 	}
 	if earliest := t.getEarliestDeadline(); earliest != row.Deadline {
 		row.EarliestDeadline = earliest

@@ -113,7 +113,7 @@ func (t *Transaction) countIssuedOperations() {
 
 func (s *State) importAbortState(t *Transaction, row *exportpb.Transaction) {
 	t.ForbidsAbort, t.SentRequests, t.MissedDeadline, t.ParentAbort = row.ForbidsAbort, row.SentRequests, row.MissedDeadline, row.ParentAbort
-	t.Annotations = row.Annotations
+	t.Annotations, t.UndoneAbortBackupId = row.Annotations, row.UndoneAbortBackupId
 	if row.FollowUp != nil {
 		t.FollowUp, t.FollowUpReservations = core.ImportStart(row.FollowUp), row.FollowUpReservations
 	}

@@ -19,7 +19,7 @@ func (t *Transaction) inheritFromStage(previous *Transaction, now int64) {
 	t.MissedDeadline, t.DeadlineExtensions, t.ScanNumber = previous.MissedDeadline, previous.DeadlineExtensions, previous.getScanNumber()
 	t.ParentAbort, t.AncestorStartTime = bytes.Clone(previous.ParentAbort), previous.AncestorStartTime
 	t.MigrationSequences, t.TopicCursors = previous.listFallbackSequences(), cloneCursors(previous.TopicCursors)
-	t.PendingReleases = previous.PendingReleases
+	t.PendingReleases, t.UndoneAbortBackupId = previous.PendingReleases, strings.Clone(previous.UndoneAbortBackupId)
 	if !previous.HasDeadline() {
 		t.RetentionStartTime, t.RetentionEndTime = previous.StartTime, max(previous.RetentionEndTime, now+limits.DefaultDeadline.Microseconds())
 	}

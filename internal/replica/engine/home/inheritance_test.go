@@ -47,15 +47,16 @@ var transactionFieldRules = map[protoreflect.Name]fieldRules{
 	// They follow from the inherited reservations and consumed messages.
 	"participants": {},
 
-	"start_digest":         {stage: copied},
-	"start_time":           {stage: copied},
-	"duration":             {stage: copied, exportField: "deadline"},
-	"has_default_deadline": {stage: copied},
-	"missed_deadline":      {stage: copied},
-	"cancellation":         {stage: copied},
-	"parent_abort":         {stage: copied},
-	"topic_cursors":        {stage: copied},
-	"deadline_extensions":  {stage: copied, exportField: "earliest_deadline"},
+	"start_digest":           {stage: copied},
+	"start_time":             {stage: copied},
+	"duration":               {stage: copied, exportField: "deadline"},
+	"has_default_deadline":   {stage: copied},
+	"missed_deadline":        {stage: copied},
+	"cancellation":           {stage: copied},
+	"parent_abort":           {stage: copied},
+	"topic_cursors":          {stage: copied},
+	"deadline_extensions":    {stage: copied, exportField: "earliest_deadline"},
+	"undone_abort_backup_id": {stage: copied},
 	// The aborting parent keeps the shard from moving, and a drain ends its wait for the archive.
 	"awaits_archived_abort": {exportField: notExported},
 	// They follow from the participants of the parent. A move or an upgrade waits for every deferred abort that has a follow-up.

@@ -116,8 +116,12 @@ func (s *State) IsRevokingPrepares(id string) bool {
 
 // ReleaseQuarantinedTransaction lets the quarantined transaction with the given id run on.
 func (s *State) ReleaseQuarantinedTransaction(id string) {
+	isAbortUndone := s.restoration.HasSourceAborted(id)
 	s.restoration.DeleteSourceAbort(id)
 	t := s.expireOrModifyByID(id)
+	if t != nil && isAbortUndone {
+		t.UndoneAbortBackupId = s.Root.Restoration.GetBackupId()
+	}
 	if t == nil || !t.isQuarantined() {
 		return
 	}

@@ -72,6 +72,9 @@ func (s *State) AdoptTransaction(row *exportpb.Transaction) *holds.Participation
 	row.Holds = nil
 	t := s.importTransaction(row, formatversion.Latest)
 	row.Holds = holdRows
+	if t.UndoneAbortBackupId != "" && t.UndoneAbortBackupId == s.Root.Restoration.GetBackupId() {
+		s.restoration.DeleteSourceAbort(t.Id)
+	}
 	if s.AreTimersStopped() {
 		// The move had committed at the backup of a restore, which has not seen the transaction in any group.
 		for _, pending := range t.Pending {

@@ -7,7 +7,7 @@
 // Invariants:
 //   - Restoration.held_endpoints is sorted by name.
 //   - The orphans, held IDs and the source's stop time are in every group and for good, so a shard can move without them.
-//     So are the source's aborts, except that an operator's release deletes one in its transaction's present home.
+//     So are the source's aborts, except that an operator's release deletes one in its transaction's home, and in each later one.
 package restoration
 
 import (
