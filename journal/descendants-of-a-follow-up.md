@@ -19,4 +19,4 @@ A barrier to the parent's home was rejected: it would make them depend on that g
 
 **Cost.** Such a step can be executed twice. While an owner hears a child's group but not the parent's, the child's request to it is repeated once per round trip.
 
-**Tests.** `TestDescendantsOfAFollowUpFindTheFundsOfItsParentReleased`, `TestDescendantsOfAFollowUpFindTheFundsReleasedAfterAnOutage` and `TestFollowUpContinuesWhileAGroupOfItsParentIsDown`.
+**Tests.** `TestDescendantsOfAFollowUpFindTheFundsOfItsParentReleased`, `TestDescendantsOfAFollowUpFindTheFundsReleasedAfterAnOutage`, `TestChildOfAFollowUpFindsTheFundsReleasedAfterAnOutage` on real processes, and `TestFollowUpContinuesWhileAGroupOfItsParentIsDown`.
