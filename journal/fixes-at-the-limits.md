@@ -17,8 +17,7 @@ which is not traced; earlier builds of this release were not compared. Two of th
 ## The trade-off of the new limits
 
 Before, messages and programs could fill all five disks or exhaust the memory, and the group then did nothing, not even `Terminate`. Now work waits at a limit. That created a new kind of bug: the transactions that fill
-a limit can be the ones that need room to end, also after they have paid. Five such cases were fixed one by one, which shows that the rule is incomplete. The README lists those that remain.
-A complete rule would reserve a transaction's remaining needs before its payment, and was not built. The limits stay, because the group now keeps serving, and more disk or a termination ends the wait.
+a limit can be the ones that need room to end, also after they have paid. Five such cases were fixed one by one, which shows that the rule is incomplete. [Priorities](priorities-at-the-reserve.md) later replaced those cases. The limits stay, because the group now keeps serving, and more disk or a termination ends the wait.
 
 ## Checks that changed
 

@@ -9,8 +9,6 @@
 **Fix.** A small message for a waiter on a channel may use 0.6 margins and the part of the reserve that is meant for the compaction. So may the last step of a stage that has fetched, in its home group.
 The part for the history stays free. The answer with such a message needs no room on the disks.
 
-**Open.** A fetch still waits at the reserve, also in a transaction that has paid: `TestKnownIssueFetchWaitsAtTheReserveOfOpenTransactions`.
+[Priorities](priorities-at-the-reserve.md) later admitted fetches, publications and larger messages there.
 
-A publication or a message above 1 KiB is still refused there: `TestKnownIssueLastInputIsRefusedAtTheReserve`.
-
-**Test.** `TestSmallMessageWithAWaiterUsesAPartOfTheReserve`, and `TestSmallMessagesEndContractsAtTheReserve` on real processes.
+**Test.** `TestMessagesUseTheReserveByTheirPriority`, and `TestSmallMessagesEndContractsAtTheReserve` on real processes.

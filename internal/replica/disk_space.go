@@ -21,9 +21,23 @@ func (r *Replica) SetDiskSpace(sizeBytes, availableBytes int64) {
 	if r.checkDiskSpace() != nil {
 		maxLogBytes = max(1, admission.GetDiskMargin(r.diskSpace)/2)
 	}
+	r.renewEarlyCompactions(maxLogBytes)
 	if maxLogBytes != r.maxLogBytes {
 		r.maxLogBytes = maxLogBytes
 		r.consensus.LimitLog(int64(maxLogBytes))
+	}
+}
+
+// renewEarlyCompactions keeps dead rows from taking the space that open transactions need in order to end. The latest snapshot links
+// the files that a compaction has replaced, so a node that is short of space copies only about byteCount per snapshot. One that a
+// follower downloads stays for longer, so the node also stops once it would lack the room for the history of the state.
+func (r *Replica) renewEarlyCompactions(byteCount int) {
+	switch manifest, _ := r.consensus.GetLatestSnapshot(); {
+	case r.machine.cells == nil:
+	case int(r.diskSpace.AvailableBytes) < r.getUsage().RecordBytes:
+		r.machine.cells.EarlyCompactionBytes = 0
+	case manifest.GetName() != r.compactedSnapshotName:
+		r.machine.cells.EarlyCompactionBytes, r.compactedSnapshotName = byteCount, manifest.GetName()
 	}
 }
 

@@ -86,6 +86,8 @@ type Replica struct {
 	// diskSpace is immutable, and nil until SetDiskSpace. maxLogBytes is the last argument of consensus.Client.LimitLog.
 	diskSpace   *peerpb.DiskSpace
 	maxLogBytes int
+	// compactedSnapshotName is that of the latest snapshot at the last renewal of the early compactions.
+	compactedSnapshotName string
 
 	isHeartbeatScheduled bool
 	directProposal       *directProposal

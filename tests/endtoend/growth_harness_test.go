@@ -76,6 +76,10 @@ func (h growthHarness) waitForLimit(id, text string, checkBound func()) {
 
 // isRefused reports whether the group refuses one of messages, which the client repeats for a second.
 func (h growthHarness) isRefused(messages ...client.Message) bool {
+	return errors.Is(h.sendForASecond(messages...), client.ErrOverloaded)
+}
+
+func (h growthHarness) sendForASecond(messages ...client.Message) error {
 	ctx, cancel := context.WithTimeout(h.ctx, time.Second)
 	defer cancel()
 	results := make([]error, len(messages))
@@ -84,5 +88,5 @@ func (h growthHarness) isRefused(messages ...client.Message) bool {
 		senders.Go(func() { _, results[index] = h.client.Send(ctx, message) })
 	}
 	senders.Wait()
-	return errors.Is(errors.Join(results...), client.ErrOverloaded)
+	return errors.Join(results...)
 }

@@ -2,8 +2,11 @@ package endtoend
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +47,24 @@ func TestContractsThatFillTheStateCanSendAndStartChildren(t *testing.T) {
 	}
 }
 
+// fillToReserve follows a wake-up, which stops above the reserve of group 0. Files take the rest in small steps.
+func (h growthHarness) fillToReserve() {
+	h.Helper()
+	index, key := 0, h.findName("nobody", 0)
+	h.waitUntil("a message without a waiter is refused", func() bool {
+		index++
+		err := h.sendForASecond(newDocument(fmt.Sprint("unawaited-", index), "documents", key, 400))
+		if err == nil {
+			h.changeGroup(0, func(id platform.NodeID) error {
+				path := filepath.Join(h.cluster.GetPaths(id).DataDirectory, fmt.Sprint("filler-", index))
+				return os.WriteFile(path, make([]byte, h.diskBytes/64), 0o600)
+			})
+			time.Sleep(500 * time.Millisecond) // Each node measures its disk.
+		}
+		return strings.Contains(fmt.Sprint(err), "its disks have")
+	})
+}
+
 // The publication takes the group to the reserve of its disks, which only the end of these contracts lowers.
 func TestSmallMessagesEndContractsAtTheReserve(t *testing.T) {
 	t.Parallel()
@@ -61,20 +82,69 @@ func TestSmallMessagesEndContractsAtTheReserve(t *testing.T) {
 	_, err := h.client.Publish(h.ctx, newDocument("tariff", "notices", "tariff", largeDocumentBytes))
 	h.requireNoError(err)
 	h.waitUntilStateIsSteady()
-	index := 0
-	h.waitUntil("a message without a waiter is refused", func() bool {
-		// The wake-up stops above the reserve, so files take the rest in small steps.
-		index++
-		h.changeGroup(0, func(id platform.NodeID) error {
-			return os.WriteFile(filepath.Join(h.cluster.GetPaths(id).DataDirectory, fmt.Sprint("filler-", index)), make([]byte, 1<<20), 0o600)
-		})
-		time.Sleep(500 * time.Millisecond)
-		return h.isRefused(newDocument(fmt.Sprint("unawaited-", index), "documents", "nobody", 400))
-	})
+	h.fillToReserve()
 
 	h.programs.sendAll(proofs[:provenCount]...)
 	for _, outcome := range h.programs.waitForAll(contracts[:provenCount]...) {
 		h.programs.requireCode(outcome, "")
 	}
 	h.requireFreeDisks()
+}
+
+// The woken contracts need every kind of work that a limit of the disks delays. Another group owns the keys of their last inputs.
+func TestContractsThatHaveFilledTheDisksGetTheirRemainingInputs(t *testing.T) {
+	t.Parallel()
+	const diskBytes, provenCount, inputBytes = 2 * smallDiskBytes, 5, 3000
+	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `""`) }))
+	t.Cleanup(service.Close)
+	h := startGrowthCluster(t, localcluster.Config{
+		GroupCount: 2, NodeArguments: []string{fmt.Sprint("--inject-disk-bytes=", diskBytes)},
+		Endpoints: map[string]topology.Endpoint{"scans": {URL: service.URL, ReadOnly: new(true)}},
+	})
+	h.diskBytes = diskBytes
+	tariffKey, arrivalKey := h.findName("tariff", 0), h.findName("arrival", 1)
+	var contracts []client.StartRequest
+	var proofs []client.Message
+	for index := range diskBytes / 2 / largeDocumentBytes {
+		job := growthJob{Subscribe: []string{tariffKey, "never"}}
+		if index < provenCount {
+			keys := []string{h.findName(fmt.Sprint("local-", index), 0), h.findName(fmt.Sprint("remote-", index), 1)}
+			job = growthJob{Subscribe: []string{tariffKey, arrivalKey}, Fetches: true, Receive: keys, ByteCount: inputBytes, Report: keys[0]}
+			proofs = append(proofs, newDocument("proof", "documents", keys[0], inputBytes), newDocument("proof", "documents", keys[1], inputBytes))
+		}
+		contracts = append(contracts, newJob(h.findName(fmt.Sprint("contract-", index), 0), job))
+	}
+	h.programs.startAll(contracts[:provenCount]...)
+	h.programs.startAll(contracts[provenCount:]...)
+	_, err := h.client.Publish(h.ctx, newDocument("tariff", "notices", tariffKey, largeDocumentBytes))
+	h.requireNoError(err)
+	h.waitUntilStateIsSteady()
+	h.fillToReserve()
+
+	_, err = h.client.Publish(h.ctx, newDocument("arrival", "notices", arrivalKey, inputBytes))
+	h.requireNoError(err)
+	h.programs.sendAll(proofs...)
+	for _, outcome := range h.programs.waitForAll(contracts[:provenCount]...) {
+		h.programs.requireCode(outcome, "")
+	}
+	h.requireFreeDisks()
+}
+
+func TestPaidContractEndsAtTheLimitOfOpenTransactions(t *testing.T) {
+	t.Parallel()
+	const maxOpenCount = 4
+	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `""`) }))
+	t.Cleanup(service.Close)
+	h := startGrowthCluster(t, localcluster.Config{
+		Settings: topology.Settings{MaxOpenTransactions: maxOpenCount}, Endpoints: map[string]topology.Endpoint{"scans": {URL: service.URL}},
+	})
+	job := growthJob{Subscribe: []string{"go"}, Fetches: true, ChildCount: 2 * maxOpenCount, Child: &growthJob{Subscribe: []string{"never"}}}
+	late := job
+	late.Receive = []string{"late"}
+	h.programs.startAll(newJob("early", job), newJob("late", late))
+	_, err := h.client.Publish(h.ctx, newDocument("go", "notices", "go", 1))
+	h.requireNoError(err)
+	h.waitUntil("the children exceed the limit", func() bool { return h.getGauge(0, "reprise_open_transactions") > 2*maxOpenCount })
+	h.programs.sendAll(newDocument("proof", "documents", "late", 1))
+	h.requireOutcome("late", "")
 }

@@ -2,10 +2,11 @@ package endtoend
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"slices"
+	"regexp"
 	"testing"
 	"time"
 
@@ -53,7 +54,7 @@ func (h growthHarness) startContracts(count int, job growthJob) (contracts []cli
 
 func TestMessagesToWaitersLeaveAReserveOnDisk(t *testing.T) {
 	t.Parallel()
-	// The margin for small messages must exceed the rows that stay in memory, and the variation of the log.
+	// This is the smallest supported size: the margin for small messages must exceed the variation of the log and the snapshots.
 	const diskBytes = 2 * smallDiskBytes
 	h := startClusterWithDisks(t, diskBytes, nil)
 	contracts := h.startContracts(diskBytes/largeDocumentBytes, growthJob{})
@@ -62,12 +63,19 @@ func TestMessagesToWaitersLeaveAReserveOnDisk(t *testing.T) {
 		documents = append(documents, newDocument("document", "documents", contract.ID, largeDocumentBytes))
 	}
 	h.programs.sendAll(documents[0])
-	for batch := range slices.Chunk(documents, 16) {
-		if h.isRefused(batch...) {
-			break
+	sizeRefusal, remaining := regexp.MustCompile("its disks have|bytes of state"), documents
+	h.waitUntil("a document is refused for lack of space", func() bool {
+		if len(remaining) == 0 {
+			t.Fatal("all documents are accepted, although they exceed the disks")
+		}
+		batch := remaining[:min(16, len(remaining))]
+		err := h.sendForASecond(batch...)
+		if err == nil {
+			remaining = remaining[len(batch):]
 		}
 		h.requireFreeDisks()
-	}
+		return errors.Is(err, client.ErrOverloaded) && sizeRefusal.MatchString(err.Error())
+	})
 	h.changeGroup(0, h.cluster.Kill)
 	h.changeGroup(0, h.cluster.Restart)
 

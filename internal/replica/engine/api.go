@@ -98,6 +98,21 @@ func MeasureGrowth(shardMap *keyspace.ShardMap, home int, encoded []byte) Growth
 	return progress.MeasureGrowth(shardMap, home, encoded)
 }
 
+// The priorities of [core.GetRecordPriority].
+const (
+	MaxRecordPriority = core.MaxRecordPriority
+	MaxPriority       = core.MaxPriority
+)
+
+// GetRecordPriority is [core.GetRecordPriority].
+func GetRecordPriority(recordBytes int) int { return core.GetRecordPriority(recordBytes) }
+
+// EstimateRecordBytes is [core.EstimateRecordBytes].
+func EstimateRecordBytes(priority int) int { return core.EstimateRecordBytes(priority) }
+
+// MeasureLargeChoices is [progress.MeasureLargeChoices].
+func MeasureLargeChoices(record []byte) int { return progress.MeasureLargeChoices(record) }
+
 // HasFetch is [progress.HasFetch].
 func HasFetch(record []byte) bool { return progress.HasFetch(record) }
 

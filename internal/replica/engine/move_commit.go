@@ -76,7 +76,9 @@ func (s *State) adoptRows(commit *handover.Commit) {
 			s.participant.AdoptHolds(p, row.Holds)
 		})
 		applyEach(s, batch.Participations, func(row *exportpb.Participation) {
-			s.participant.AdoptHolds(s.holds.ModifyOrCreateParticipation(core.NewReference(int(row.Home), row.Number)), row.Holds)
+			p := s.holds.ModifyOrCreateParticipation(core.NewReference(int(row.Home), row.Number))
+			p.InheritPriority(uint8(row.Priority))
+			s.participant.AdoptHolds(p, row.Holds)
 		})
 	}
 }

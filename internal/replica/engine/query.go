@@ -231,10 +231,10 @@ func (s *State) GetBufferedBytes(sender string) int { return s.channel.GetBuffer
 // GetSourceBytes is [channel.State.GetSourceBytes].
 func (s *State) GetSourceBytes(address []byte) int { return s.channel.GetSourceBytes(address) }
 
-// HasMatchingWaiter is [channel.State.HasMatchingWaiter].
-func (s *State) HasMatchingWaiter(content *enginepb.MessageContent) bool {
+// FindWaiterPriority is [channel.State.FindWaiterPriority].
+func (s *State) FindWaiterPriority(content *enginepb.MessageContent) (priority int, exists bool) {
 	s.registry.TrimCaches()
-	return s.channel.HasMatchingWaiter(content)
+	return s.channel.FindWaiterPriority(content)
 }
 
 // ListSubscribedGroups is [channel.State.ListSubscribedGroups].

@@ -179,7 +179,7 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 		Fetcher: c.Fetcher, State: d.state, Outputs: d.outputs, Proposals: d.proposals,
 		Self: c.Self, Archive: archive, ArchiveLease: c.ArchiveLease,
 		PredictStep: func(t *stateview.Transaction) { d.steps.PredictStep(t, true) },
-		Tasks:       d.tasks, Link: d.link, SendFrame: d.peers.Send, GetMaxReplyCount: d.load.GetMaxReplyCount,
+		Tasks:       d.tasks, Link: d.link, SendFrame: d.peers.Send, Disks: d.load,
 	}, attestation.FetchGateConfig[*fetches.Job]{
 		Collector: d.collector, Outputs: d.outputs, Peers: d.peers,
 	})

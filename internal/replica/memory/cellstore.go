@@ -18,6 +18,8 @@ const (
 	maxCompactedFiles = 8
 	// RequestSpill leaves a table in memory if it has at most this fraction of CacheBytes there.
 	requestedSpillDivisor = 16
+	// An early compaction begins once a table's dead bytes exceed this fraction of its live bytes.
+	earlyCompactionDivisor = 8
 )
 
 // CellStoreConfig has the parameters of a CellStore. A size of zero selects the default.
@@ -39,6 +41,9 @@ type CellStoreConfig struct {
 // CellStore moves the cells of its tables to immutable segments, and compacts those. Like the tables, it is not safe for
 // concurrent use.
 type CellStore struct {
+	// While EarlyCompactionBytes is positive, compactions begin early. Each compaction subtracts what it copies.
+	EarlyCompactionBytes int
+
 	config     CellStoreConfig
 	tables     []*CellTable
 	statistics CellStatistics
@@ -170,6 +175,9 @@ func (s *CellStore) StartJob() Job {
 	for i := 0; i < len(s.tables) && (s.hasSpilled || !isSpillDue); i++ {
 		if table, sources := s.tables[i], s.selectCompaction(s.tables[i]); len(sources) > 0 {
 			s.tables, s.hasSpilled = append(slices.Delete(s.tables, i, i+1), table), false // The tables take turns.
+			for _, file := range sources {
+				s.EarlyCompactionBytes -= file.liveBytes
+			}
 			return startCompaction(table, sources)
 		}
 	}
@@ -196,13 +204,16 @@ func (s *CellStore) RunJobs() error {
 // selectCompaction keeps a table's dead bytes below its live bytes, and bounds the number of its small files.
 func (s *CellStore) selectCompaction(table *CellTable) []*cellFile {
 	var sparseFiles, smallFiles []*cellFile
-	deadBytes := 0
+	deadBytes, divisor := 0, 1
+	if s.EarlyCompactionBytes > 0 {
+		divisor = earlyCompactionDivisor
+	}
 	for file := range table.disk.visitLiveFiles {
 		if file.hasOnlyTakenCells {
 			continue
 		}
 		deadBytes += file.getRowBytes() - file.liveBytes
-		if 2*file.liveBytes < file.getRowBytes() {
+		if (file.getRowBytes()-file.liveBytes)*divisor > file.liveBytes {
 			sparseFiles = append(sparseFiles, file)
 		}
 		if file.liveBytes*maxCompactedFiles < s.config.FileBytes && file.liveCount*maxCompactedFiles < maxFileRowCount {
@@ -210,7 +221,7 @@ func (s *CellStore) selectCompaction(table *CellTable) []*cellFile {
 		}
 	}
 	switch {
-	case deadBytes > table.disk.liveBytes:
+	case deadBytes*divisor > table.disk.liveBytes:
 		slices.SortStableFunc(sparseFiles, func(a, b *cellFile) int { return cmp.Compare(a.liveBytes*b.getRowBytes(), b.liveBytes*a.getRowBytes()) })
 		count, liveBytes := 1, sparseFiles[0].liveBytes
 		for ; count < min(len(sparseFiles), maxCompactedFiles) && liveBytes+sparseFiles[count].liveBytes <= s.config.FileBytes; count++ {

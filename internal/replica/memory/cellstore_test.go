@@ -470,6 +470,28 @@ func TestMemoryAndFilesStayLevelUnderChurn(t *testing.T) {
 }
 
 // This test needs the race detector, and also covers disk.OS.
+func TestEarlyCompactionsStayWithinTheirBytes(t *testing.T) {
+	t.Parallel()
+	const keyCount, contentBytes = 1000, 2000
+	m := newStoreModel(t, 7, CellStoreConfig{CacheBytes: 1, FileBytes: 256 << 10})
+	for _, stride := range []uint64{1, 3} {
+		for key := uint64(0); key < keyCount; key += stride {
+			m.writeCell(key, contentBytes)
+		}
+		testkit.RequireNoError(t, m.store.RunJobs())
+	}
+	compact := func(byteCount int) (filePercent int) {
+		m.store.EarlyCompactionBytes = byteCount
+		testkit.RequireNoError(t, m.store.RunJobs())
+		statistics := m.store.GetStatistics()
+		return 100 * statistics.FileBytes / statistics.DiskBytes
+	}
+	if none, one, all := compact(0), compact(1), compact(keyCount*contentBytes); one >= none || all >= one || all > 120 {
+		t.Errorf("the files have %d, %d and %d%% of the live bytes after no, one and all early compactions", none, one, all)
+	}
+	m.requireEqualContent()
+}
+
 func TestJobsRunConcurrentlyWithWrites(t *testing.T) {
 	t.Parallel()
 	runJobsBesideWrites(t, nil)

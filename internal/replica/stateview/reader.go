@@ -20,7 +20,7 @@ func viewTransaction(t *engine.Transaction) Transaction {
 	view := Transaction{
 		Number: t.Number, ID: t.Id, Program: t.Program, Input: t.Input, Record: t.Record,
 		Completion: t.Ending.GetCompletion(), Deployment: t.Deployment,
-		OperationCount: t.OperationCount, CancellationCount: t.CancellationCount, RowBytes: t.GetRowBytes(),
+		OperationCount: t.OperationCount, CancellationCount: t.CancellationCount, RowBytes: t.GetRowBytes(), RecordBytes: len(t.Record),
 	}
 	switch {
 	case t.IsRunnable():

@@ -34,6 +34,8 @@ type Transaction struct {
 	Status                                        Status
 	// RowBytes is about what a command on the transaction loads, also in a partial copy.
 	RowBytes int
+	// RecordBytes is the size of the applied record, also in a partial copy.
+	RecordBytes int
 	// IsPartial is set in a copy without Input, Record and Completion.
 	IsPartial bool
 	// NeedsBacklogAllowance is engine.Prediction.NeedsBacklogAllowance if Record is predicted.

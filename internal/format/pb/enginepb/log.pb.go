@@ -700,8 +700,10 @@ type GroupLimit struct {
 	RefusesShards bool `protobuf:"varint,3,opt,name=refuses_shards,json=refusesShards,proto3" json:"refuses_shards,omitempty"`
 	// answer_bytes also applies to answers of up to 2 KiB.
 	LimitsSmallAnswers bool `protobuf:"varint,4,opt,name=limits_small_answers,json=limitsSmallAnswers,proto3" json:"limits_small_answers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A large answer to a transaction of a lower priority is deferred.
+	MinPriority   uint32 `protobuf:"varint,5,opt,name=min_priority,json=minPriority,proto3" json:"min_priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupLimit) Reset() {
@@ -760,6 +762,13 @@ func (x *GroupLimit) GetLimitsSmallAnswers() bool {
 		return x.LimitsSmallAnswers
 	}
 	return false
+}
+
+func (x *GroupLimit) GetMinPriority() uint32 {
+	if x != nil {
+		return x.MinPriority
+	}
+	return 0
 }
 
 // BackupCut makes the state before its entry the group's part of a backup. It is void unless epoch is above
@@ -1628,6 +1637,8 @@ type GroupMessage struct {
 	Timeout int64 `protobuf:"varint,21,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// UPDATE_WAIT, and the REQUEST of a SELECT or a LOCK.
 	TimeToDeadline int64 `protobuf:"varint,22,opt,name=time_to_deadline,json=timeToDeadline,proto3" json:"time_to_deadline,omitempty"`
+	// REQUEST: the transaction's priority for GroupLimit.min_priority.
+	Priority uint32 `protobuf:"varint,24,opt,name=priority,proto3" json:"priority,omitempty"`
 	// ANSWER.
 	Choice *programpb.Choice `protobuf:"bytes,7,opt,name=choice,proto3" json:"choice,omitempty"`
 	// The ANSWER that grants a message: its MessageContent.origin, also without a move, which is compared with a GroupCut.
@@ -1742,6 +1753,13 @@ func (x *GroupMessage) GetTimeout() int64 {
 func (x *GroupMessage) GetTimeToDeadline() int64 {
 	if x != nil {
 		return x.TimeToDeadline
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
 	}
 	return 0
 }
@@ -2543,13 +2561,14 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x10placement_change\x18\x96\x01 \x01(\v2\".reprise.engine.v1.PlacementChangeR\x0fplacementChange\x12M\n" +
 	"\x10handover_updates\x18\x9e\x01 \x03(\v2!.reprise.engine.v1.HandoverUpdateR\x0fhandoverUpdates\x12\"\n" +
 	"\ffollows_move\x18\x9f\x01 \x01(\bR\vfollowsMove\x12A\n" +
-	"\fgroup_limits\x18\xa0\x01 \x03(\v2\x1d.reprise.engine.v1.GroupLimitR\vgroupLimits\"\x9e\x01\n" +
+	"\fgroup_limits\x18\xa0\x01 \x03(\v2\x1d.reprise.engine.v1.GroupLimitR\vgroupLimits\"\xc1\x01\n" +
 	"\n" +
 	"GroupLimit\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
 	"\fanswer_bytes\x18\x02 \x01(\x04R\vanswerBytes\x12%\n" +
 	"\x0erefuses_shards\x18\x03 \x01(\bR\rrefusesShards\x120\n" +
-	"\x14limits_small_answers\x18\x04 \x01(\bR\x12limitsSmallAnswers\"5\n" +
+	"\x14limits_small_answers\x18\x04 \x01(\bR\x12limitsSmallAnswers\x12!\n" +
+	"\fmin_priority\x18\x05 \x01(\rR\vminPriority\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xbd\x01\n" +
@@ -2619,7 +2638,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\x12\x1a\n" +
 	"\bfragment\x18\x03 \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\x04 \x01(\bR\x0eisLastFragment\"\xd3\x06\n" +
+	"\x10is_last_fragment\x18\x04 \x01(\bR\x0eisLastFragment\"\xef\x06\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
@@ -2629,7 +2648,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x12%\n" +
 	"\x0emonotonic_time\x18\x14 \x01(\x03R\rmonotonicTime\x12\x18\n" +
 	"\atimeout\x18\x15 \x01(\x03R\atimeout\x12(\n" +
-	"\x10time_to_deadline\x18\x16 \x01(\x03R\x0etimeToDeadline\x122\n" +
+	"\x10time_to_deadline\x18\x16 \x01(\x03R\x0etimeToDeadline\x12\x1a\n" +
+	"\bpriority\x18\x18 \x01(\rR\bpriority\x122\n" +
 	"\x06choice\x18\a \x01(\v2\x1a.reprise.program.v1.ChoiceR\x06choice\x12\x1a\n" +
 	"\bsequence\x18\x0e \x01(\x04R\bsequence\x122\n" +
 	"\x05check\x18P \x01(\v2\x1c.reprise.engine.v1.WaitCheckR\x05check\x124\n" +

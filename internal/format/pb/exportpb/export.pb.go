@@ -2693,10 +2693,12 @@ func (x *UnconfirmedReceipt) GetOwner() uint32 {
 
 // Participation is what a transaction of another group holds and waits for in this one.
 type Participation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Home          uint32                 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
-	Holds         []*Hold                `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Home   uint32                 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
+	Holds  []*Hold                `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
+	// That of the transaction's last request.
+	Priority      uint32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2750,6 +2752,13 @@ func (x *Participation) GetHolds() []*Hold {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *Participation) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
 }
 
 // Hold is a request that is granted or waiting. A list of holds is in ascending order of operation.
@@ -3867,11 +3876,12 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x11remaining_timeout\x18\x04 \x01(\x03R\x10remainingTimeout\"H\n" +
 	"\x12UnconfirmedReceipt\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\rR\x05owner\"j\n" +
+	"\x05owner\x18\x02 \x01(\rR\x05owner\"\x86\x01\n" +
 	"\rParticipation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\x12-\n" +
-	"\x05holds\x18\x03 \x03(\v2\x17.reprise.export.v1.HoldR\x05holds\"\xa3\x04\n" +
+	"\x05holds\x18\x03 \x03(\v2\x17.reprise.export.v1.HoldR\x05holds\x12\x1a\n" +
+	"\bpriority\x18\x04 \x01(\rR\bpriority\"\xa3\x04\n" +
 	"\x04Hold\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x18\n" +

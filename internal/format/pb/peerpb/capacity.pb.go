@@ -34,6 +34,7 @@ type Capacity struct {
 	AnswerBytes        *uint64 `protobuf:"varint,3,opt,name=answer_bytes,json=answerBytes,proto3,oneof" json:"answer_bytes,omitempty"`
 	RefusesShards      *bool   `protobuf:"varint,4,opt,name=refuses_shards,json=refusesShards,proto3,oneof" json:"refuses_shards,omitempty"`
 	LimitsSmallAnswers *bool   `protobuf:"varint,5,opt,name=limits_small_answers,json=limitsSmallAnswers,proto3,oneof" json:"limits_small_answers,omitempty"`
+	MinPriority        *uint32 `protobuf:"varint,6,opt,name=min_priority,json=minPriority,proto3,oneof" json:"min_priority,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -103,6 +104,13 @@ func (x *Capacity) GetLimitsSmallAnswers() bool {
 	return false
 }
 
+func (x *Capacity) GetMinPriority() uint32 {
+	if x != nil && x.MinPriority != nil {
+		return *x.MinPriority
+	}
+	return 0
+}
+
 // CapacityQuery asks whether the receiver's limits admit what one step would add to it.
 type CapacityQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -117,11 +125,15 @@ type CapacityQuery struct {
 	// The number and the size of the starts, less what the commit of their parent frees.
 	StartCount uint32 `protobuf:"varint,6,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	StartBytes uint32 `protobuf:"varint,7,opt,name=start_bytes,json=startBytes,proto3" json:"start_bytes,omitempty"`
+	// A positive priority may replace disk_margin_percent. byte_count is what the step adds.
+	Priority  uint32 `protobuf:"varint,9,opt,name=priority,proto3" json:"priority,omitempty"`
+	ByteCount uint32 `protobuf:"varint,10,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// Set for the last step of a transaction with a record, or of a stage with a fetch.
-	// It replaces disk_margin_percent within the allowance for such steps.
-	LastStepMarginPercent *int32 `protobuf:"zigzag32,8,opt,name=last_step_margin_percent,json=lastStepMarginPercent,proto3,oneof" json:"last_step_margin_percent,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	IsLastStep bool `protobuf:"varint,11,opt,name=is_last_step,json=isLastStep,proto3" json:"is_last_step,omitempty"`
+	// Set for the last step of a transaction whose last stage has fetched, and so may have paid.
+	FollowsPayment bool `protobuf:"varint,12,opt,name=follows_payment,json=followsPayment,proto3" json:"follows_payment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CapacityQuery) Reset() {
@@ -203,11 +215,32 @@ func (x *CapacityQuery) GetStartBytes() uint32 {
 	return 0
 }
 
-func (x *CapacityQuery) GetLastStepMarginPercent() int32 {
-	if x != nil && x.LastStepMarginPercent != nil {
-		return *x.LastStepMarginPercent
+func (x *CapacityQuery) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
 	}
 	return 0
+}
+
+func (x *CapacityQuery) GetByteCount() uint32 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *CapacityQuery) GetIsLastStep() bool {
+	if x != nil {
+		return x.IsLastStep
+	}
+	return false
+}
+
+func (x *CapacityQuery) GetFollowsPayment() bool {
+	if x != nil {
+		return x.FollowsPayment
+	}
+	return false
 }
 
 type CapacityReply struct {
@@ -338,19 +371,21 @@ var File_reprise_peer_v1_capacity_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_capacity_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/peer/v1/capacity.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xc6\x02\n" +
+	"\x1ereprise/peer/v1/capacity.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xff\x02\n" +
 	"\bCapacity\x12\"\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x12H\x00R\tfreeBytes\x88\x01\x01\x12+\n" +
 	"\x0ffree_disk_bytes\x18\x02 \x01(\x12H\x01R\rfreeDiskBytes\x88\x01\x01\x12&\n" +
 	"\fanswer_bytes\x18\x03 \x01(\x04H\x02R\vanswerBytes\x88\x01\x01\x12*\n" +
 	"\x0erefuses_shards\x18\x04 \x01(\bH\x03R\rrefusesShards\x88\x01\x01\x125\n" +
-	"\x14limits_small_answers\x18\x05 \x01(\bH\x04R\x12limitsSmallAnswers\x88\x01\x01B\r\n" +
+	"\x14limits_small_answers\x18\x05 \x01(\bH\x04R\x12limitsSmallAnswers\x88\x01\x01\x12&\n" +
+	"\fmin_priority\x18\x06 \x01(\rH\x05R\vminPriority\x88\x01\x01B\r\n" +
 	"\v_free_bytesB\x12\n" +
 	"\x10_free_disk_bytesB\x0f\n" +
 	"\r_answer_bytesB\x11\n" +
 	"\x0f_refuses_shardsB\x17\n" +
-	"\x15_limits_small_answers\"\x94\x03\n" +
+	"\x15_limits_small_answersB\x0f\n" +
+	"\r_min_priority\"\xbf\x03\n" +
 	"\rCapacityQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x13disk_margin_percent\x18\x02 \x01(\x11H\x00R\x11diskMarginPercent\x88\x01\x01\x12=\n" +
@@ -360,10 +395,15 @@ const file_reprise_peer_v1_capacity_proto_rawDesc = "" +
 	"\vstart_count\x18\x06 \x01(\rR\n" +
 	"startCount\x12\x1f\n" +
 	"\vstart_bytes\x18\a \x01(\rR\n" +
-	"startBytes\x12<\n" +
-	"\x18last_step_margin_percent\x18\b \x01(\x11H\x01R\x15lastStepMarginPercent\x88\x01\x01B\x16\n" +
-	"\x14_disk_margin_percentB\x1b\n" +
-	"\x19_last_step_margin_percent\"9\n" +
+	"startBytes\x12\x1a\n" +
+	"\bpriority\x18\t \x01(\rR\bpriority\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\n" +
+	" \x01(\rR\tbyteCount\x12 \n" +
+	"\fis_last_step\x18\v \x01(\bR\n" +
+	"isLastStep\x12'\n" +
+	"\x0ffollows_payment\x18\f \x01(\bR\x0efollowsPaymentB\x16\n" +
+	"\x14_disk_margin_percent\"9\n" +
 	"\rCapacityReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xb0\x01\n" +

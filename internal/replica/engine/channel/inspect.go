@@ -169,23 +169,23 @@ func (s *State) GetBufferedBytes(sender string) int {
 	return s.listed.bytesBySender[xxh3.HashString(sender)]
 }
 
-// HasMatchingWaiter reports whether content passes the filter of one of the first candidates among its key's waiters.
-func (s *State) HasMatchingWaiter(content *enginepb.MessageContent) bool {
+// FindWaiterPriority reports whether content passes the filter of one of the first candidates among its key's waiters.
+func (s *State) FindWaiterPriority(content *enginepb.MessageContent) (priority int, exists bool) {
 	addressHash, position := s.HashAddress(content.Address), uint64(0)
 	for range tasks.Quantum {
 		waiter, exists := s.waiters.seekCandidate(addressHash, content, position)
 		if !exists {
 			break
 		}
-		_, h := s.holds.FindWaiter(waiter)
+		p, h := s.holds.FindWaiter(waiter)
 		for c := range h.VisitCases {
 			if progress.MatchesCase(content, &c) {
-				return true
+				return int(p.GetPriority()), true
 			}
 		}
 		position = waiter.Position + 1
 	}
-	return false
+	return 0, false
 }
 
 // ListSubscribedGroups returns the groups that subscribe to the topic key at address.

@@ -8,7 +8,7 @@ import (
 
 // GroupLimit has the fields of enginepb.GroupLimit.
 type GroupLimit struct {
-	group, AnswerBytes                int
+	group, AnswerBytes, MinPriority   int
 	RefusesShards, LimitsSmallAnswers bool
 }
 
@@ -16,7 +16,9 @@ type GroupLimit struct {
 func (s *Shared) SetGroupLimits(limits []*enginepb.GroupLimit) {
 	s.groupLimits = s.groupLimits[:0]
 	for _, limit := range limits {
-		s.groupLimits = append(s.groupLimits, GroupLimit{int(limit.Group), int(min(limit.AnswerBytes, math.MaxInt)), limit.RefusesShards, limit.LimitsSmallAnswers})
+		s.groupLimits = append(s.groupLimits, GroupLimit{
+			int(limit.Group), int(min(limit.AnswerBytes, math.MaxInt)), int(limit.MinPriority), limit.RefusesShards, limit.LimitsSmallAnswers,
+		})
 	}
 }
 

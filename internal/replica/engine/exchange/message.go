@@ -25,6 +25,7 @@ const (
 	messageTimeoutTag        = 21*wire.TagStride + wire.VarintTag
 	messageTimeToDeadlineTag = 22*wire.TagStride + wire.VarintTag
 	messageCursorsTag        = 23*wire.TagStride + wire.BytesTag
+	messagePriorityTag       = 24*wire.TagStride + wire.VarintTag
 	messageSequenceTag       = 14*wire.TagStride + wire.VarintTag
 	messageHandoverTag       = 100*wire.TagStride + wire.BytesTag
 	messageCheckTag          = 80*wire.TagStride + wire.BytesTag
@@ -73,6 +74,7 @@ const (
 type Message struct {
 	Kind        enginepb.GroupMessageKind
 	OperationID uint32
+	Priority    uint32
 	Transaction uint64
 	Timestamp   int64
 	StartTime   int64
@@ -122,6 +124,7 @@ func (m *Message) appendField(buffer []byte, tag uint64) []byte {
 	if m.Cursors != nil {
 		buffer = wire.AppendField(buffer, messageCursorsTag/wire.TagStride, m.Cursors)
 	}
+	buffer = wire.AppendRareNumber(buffer, messagePriorityTag, uint64(m.Priority))
 	if m.Check != nil {
 		buffer = wire.AppendField(buffer, messageCheckTag/wire.TagStride, m.Check)
 	}
@@ -179,6 +182,8 @@ func (m *Message) DecodeFields(encoded []byte, s *State) {
 			m.Timeout = int64(reader.Number)
 		case messageTimeToDeadlineTag:
 			m.TimeToDeadline = int64(reader.Number)
+		case messagePriorityTag:
+			m.Priority = uint32(reader.Number)
 		case messageStartTimeTag:
 			m.StartTime = int64(reader.Number)
 		}

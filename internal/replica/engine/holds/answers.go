@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
@@ -19,16 +20,16 @@ import (
 // the outbox. An entry copies a bounded number of bytes. The grant of any further answer
 // takes effect at once, but its delivery waits in the answerQueue, where equal values are stored once.
 //
-// The answers of one transaction keep their order.
+// The answers of one transaction keep their order. While the disks of its home have a limit, the sequence of a deferred answer
+// begins with its priority, so that those which the limit admits can pass the others.
 const (
-	// An answer of up to freeAnswerBytes is covered by its request.
-	freeAnswerBytes = 256
-	// maxSmallAnswerBytes covers a message that admission counts as small. On a channel, it never needs room on the disks.
+	// maxSmallAnswerBytes covers a message that admission counts as small.
 	maxSmallAnswerBytes = 2 << 10
 	// While a group has deferred answers, the limit of its new ones is divided by backlogDivisor.
 	backlogDivisor = 64
 	// No deferred answer is added to an outbox of maxAnswerOutboxBytes, and no new one to twice that.
 	maxAnswerOutboxBytes = 8 << 20
+	priorityShift        = 56
 )
 
 // answerQueue holds the deferred messages to the home groups of transactions.
@@ -96,22 +97,29 @@ func (s *State) takeAnswerBytes(p *Participation, h *Hold, choice *programpb.Cho
 		return false
 	}
 	size, limit := choice.SizeVT(), s.GetAnswerByteLimit()
-	if size <= freeAnswerBytes {
+	if size <= progress.MaxFreeChoiceBytes {
 		return true
 	}
 	// A small answer must not queue behind large ones that wait for the disks, since it may end a transaction and free its row.
-	groupLimit := s.GetGroupLimit(p.Home)
-	isExempt := size <= maxSmallAnswerBytes && groupLimit.AnswerBytes != math.MaxInt &&
-		(!groupLimit.LimitsSmallAnswers || h.Message != 0 && choice.Number == 0)
+	groupLimit, priority := s.GetGroupLimit(p.Home), getAnswerPriority(p, h, choice)
+	isExempt := size <= maxSmallAnswerBytes && groupLimit.AnswerBytes != math.MaxInt && (!groupLimit.LimitsSmallAnswers || priority == core.MaxPriority)
 	if q.byHome.HasKey(uint64(p.Home)) && !isExempt {
 		limit /= backlogDivisor
 	}
-	hasRoom := isExempt || s.hasRoom(p.Home, s.UsedAnswerBytes)
+	hasRoom := isExempt || priority >= groupLimit.MinPriority && s.hasRoom(p.Home, s.UsedAnswerBytes)
 	if s.UsedAnswerBytes+size > limit || s.Root.Streams[p.Home].UnacknowledgedBytes >= 2*maxAnswerOutboxBytes || !hasRoom {
 		return false
 	}
 	s.UsedAnswerBytes += size
 	return true
+}
+
+// getAnswerPriority gives a small message on a channel the priority with which it was admitted.
+func getAnswerPriority(p *Participation, h *Hold, choice *programpb.Choice) int {
+	if h.Message != 0 && choice.Number == 0 && choice.SizeVT() <= maxSmallAnswerBytes {
+		return core.MaxPriority
+	}
+	return int(p.GetPriority())
 }
 
 // hasRoom reports whether the disks of home can take another answer, after its outbox and usedBytes.
@@ -120,23 +128,35 @@ func (s *State) hasRoom(home, usedBytes int) bool {
 }
 
 // deferAnswer queues an ANSWER.
-func (s *State) deferAnswer(home int, message *exchange.Message) {
+func (s *State) deferAnswer(home, priority int, message *exchange.Message) {
 	q, sequence, choice := &s.answers, s.TakeSequence(), message.Choice
+	transaction := core.NewReference(home, message.Transaction)
+	if q.hasTransaction(transaction) {
+		sequence |= q.byTransaction.GetFirstRank(transaction) >> priorityShift << priorityShift
+	} else if s.GetGroupLimit(home).AnswerBytes != math.MaxInt {
+		sequence |= uint64(priority) << priorityShift
+	}
 	valueKey := q.storeValue(choice)
 	q.byValue.Insert(keyedAnswer{key: valueKey, sequence: sequence})
 	message.Choice = &programpb.Choice{Operation: choice.Operation, CaseIndex: choice.CaseIndex, Status: choice.Status}
 	q.messages.Put(sequence, message.EncodeStored())
 	q.byHome.Insert(deferredAnswer{home: uint64(home), sequence: sequence, valueKey: valueKey})
-	q.byTransaction.Insert(keyedAnswer{key: core.NewReference(home, message.Transaction), sequence: sequence})
+	q.byTransaction.Insert(keyedAnswer{key: transaction, sequence: sequence})
 	s.scheduleAnswers(home)
 }
 
-// findDeliverableAnswer returns the first item of byHome for a group whose outbox and disks have room.
+// findDeliverableAnswer returns the first item of the highest priority for a group whose outbox and disks have room.
 func (s *State) findDeliverableAnswer(home int) (item deferredAnswer, exists bool) {
 	if s.answers.byHome.GetCount() == 0 || s.Root.Streams[home].UnacknowledgedBytes >= maxAnswerOutboxBytes || !s.hasRoom(home, 0) {
 		return item, false
 	}
-	return s.answers.byHome.SeekKey(uint64(home), 0)
+	for priority := uint64(s.GetGroupLimit(home).MinPriority); ; priority = item.sequence>>priorityShift + 1 {
+		higher, hasHigher := s.answers.byHome.SeekKey(uint64(home), priority<<priorityShift)
+		if !hasHigher {
+			return item, exists
+		}
+		item, exists = higher, true
+	}
 }
 
 // DeliverAnswers is the turn of a tasks.Answers.
@@ -223,7 +243,7 @@ func (s *State) AnswerHold(p *Participation, h *Hold, choice *programpb.Choice, 
 	message := s.exchange.NewMessage(exchange.KindAnswer, p.Number)
 	message.Choice, message.OperationID, message.Sequence = choice, flags, sequence
 	if isDeferred {
-		s.deferAnswer(p.Home, message)
+		s.deferAnswer(p.Home, getAnswerPriority(p, h, choice), message)
 	} else {
 		s.exchange.SendMessage(p.Home, message)
 	}

@@ -33,9 +33,12 @@ func (p *Participation) AppendFields(buffer []byte) []byte {
 	for i := range p.Effects {
 		buffer = tables.AppendBytes(buffer, p.Effects[i].Encoded)
 	}
-	if p.PrepareTime != 0 || p.OverflowCheck != (OverflowCheck{}) {
+	if p.PrepareTime != 0 || p.OverflowCheck != (OverflowCheck{}) || p.remotePriority != 0 {
 		buffer = tables.AppendNumber(buffer, p.PrepareTime)
 		buffer = tables.AppendNumber(tables.AppendNumber(buffer, p.OverflowCheck.Clock), p.OverflowCheck.AmountsHash)
+	}
+	if p.remotePriority != 0 {
+		buffer = append(buffer, p.remotePriority)
 	}
 	return buffer
 }
@@ -53,6 +56,9 @@ func (p *Participation) ReadFields(r *tables.CellReader) {
 	}
 	if r.Offset < len(r.Content) {
 		p.PrepareTime, p.OverflowCheck = r.ReadInt64(), OverflowCheck{r.ReadInt64(), r.ReadNumber()}
+	}
+	if r.Offset < len(r.Content) {
+		p.remotePriority = r.ReadUint8()
 	}
 }
 

@@ -21,7 +21,7 @@ func (s *State) ExportParticipation(e *core.Exporter, p *Participation) {
 		e.RecordError(fmt.Errorf("transaction %d of group %d is prepared, expected a settled one", p.Number, p.Home))
 	}
 	if holds := s.ExportHolds(p, ShardFilter{IncludesShard: e.IncludesShard}); len(holds) > 0 {
-		row := &exportpb.Participation{Number: p.Number, Home: uint32(p.Home), Holds: holds}
+		row := &exportpb.Participation{Number: p.Number, Home: uint32(p.Home), Holds: holds, Priority: uint32(p.GetPriority())}
 		core.AddRow(e, &e.Batch.Participations, row, core.ExportRowBytes*len(holds))
 	}
 }

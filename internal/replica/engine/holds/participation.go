@@ -33,6 +33,8 @@ type Participation struct {
 	PrepareTime int64
 	// OverflowCheck is zero unless the prepare or the commit has waited for a barrier.
 	OverflowCheck OverflowCheck
+	// remotePriority is zero in the home group.
+	remotePriority uint8
 	// The first holds and effects are in the record itself, so that one prefetch reaches them.
 	createdHoldCount int
 	holdPointers     [2]*Hold
@@ -112,6 +114,7 @@ type OwnedMessage struct {
 // ClearFields omits the fields that InitializeFields sets.
 func (p *Participation) ClearFields() {
 	p.index, p.PrepareTimestamp, p.PrepareTime, p.OverflowCheck, p.createdHoldCount = nil, 0, 0, OverflowCheck{}, 0
+	p.remotePriority = 0
 }
 
 // InitializeLists makes p a part of record, without holds and effects.
@@ -128,6 +131,18 @@ func (p *Participation) GetRecordBytes() int {
 		return 0
 	}
 	return len(p.Transaction.Record)
+}
+
+// GetPriority returns core.GetRecordPriority. Another group than the home has the value of the last request.
+func (p *Participation) GetPriority() uint8 {
+	return max(p.remotePriority, uint8(core.GetRecordPriority(p.GetRecordBytes())))
+}
+
+// InheritPriority records a result of GetPriority from another group. It has no effect in the home group.
+func (p *Participation) InheritPriority(priority uint8) {
+	if p.Transaction == nil {
+		p.remotePriority = max(p.remotePriority, priority)
+	}
 }
 
 // RowItemBytes is what GetRowBytes counts for the fixed fields of a hold, an effect or a pending operation.

@@ -107,8 +107,8 @@ func (s *State) sendRequest(
 
 func (s *State) newRemoteRequest(t *Transaction, pending *enginepb.PendingOperation, owner int, requested *progress.Request) *exchange.Message {
 	message := s.exchange.NewMessage(exchange.KindRequest, t.Number)
-	message.Request = requested
 	message.Sequence = t.findPendingRelease(owner)
+	message.Request, message.Priority = requested, uint32(t.local.GetPriority())
 	if requested.IsWait() {
 		s.exchange.WriteTimeout(message, pending)
 		message.TimeToDeadline = s.getTimeToDeadline(t)

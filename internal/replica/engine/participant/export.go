@@ -50,6 +50,7 @@ func (s *State) coverReservations(a *accounts.Account) {
 // ImportParticipation adds the holds of another group's transaction.
 func (s *State) ImportParticipation(row *exportpb.Participation) {
 	p := s.holds.ModifyOrCreateParticipation(core.NewReference(int(row.Home), row.Number))
+	p.InheritPriority(uint8(row.Priority))
 	s.ImportHolds(p, row.Holds)
 	s.IndexHolds(p)
 	s.holds.EvictParticipation(p)

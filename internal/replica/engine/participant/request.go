@@ -48,6 +48,7 @@ func (s *State) HandleRemoteRequest(home int, message *exchange.Message) {
 		return
 	}
 	p := s.holds.ModifyOrCreateParticipation(transaction)
+	p.InheritPriority(uint8(message.Priority))
 	s.HandleRequest(p, message.Request, s.DecodeCases(message.Request), s.exchange.ReadTimeout(message), s.exchange.ReadDeadline(message), message.StartTime)
 	s.reportLongWait(home, message)
 }

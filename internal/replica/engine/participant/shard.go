@@ -43,7 +43,9 @@ func (s *State) RemoveShardHolds(p *holds.Participation, shards *keyspace.ShardS
 		case !remains:
 			s.detachHold(p, h)
 		case successor != 0:
-			s.transferHold(p, h, s.holds.ModifyOrCreateParticipation(successor), part)
+			target := s.holds.ModifyOrCreateParticipation(successor)
+			target.InheritPriority(p.GetPriority())
+			s.transferHold(p, h, target, part)
 		case len(part.Cases) < len(h.Cases):
 			s.transferHold(p, h, p, part)
 		}

@@ -79,6 +79,19 @@ func MeasureReceivedBytes(record []byte) (byteCount int) {
 	return byteCount
 }
 
+// MaxFreeChoiceBytes is the size up to which no limit delays an answer, because its request covers it.
+const MaxFreeChoiceBytes = 256
+
+// MeasureLargeChoices returns the size of the choices of an encoded programpb.Record that exceed MaxFreeChoiceBytes.
+func MeasureLargeChoices(record []byte) (byteCount int) {
+	for reader := wire.NewReader(record); reader.Next(); {
+		if len(reader.Bytes) > MaxFreeChoiceBytes {
+			byteCount += len(reader.Bytes)
+		}
+	}
+	return byteCount
+}
+
 // HasFetch reports whether an encoded programpb.Record has the answer to a fetch.
 func HasFetch(record []byte) bool {
 	for reader := wire.NewReader(record); reader.Next(); {

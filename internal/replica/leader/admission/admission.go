@@ -84,6 +84,8 @@ type Controller struct {
 	lastPublication uint64
 	// WriteCount and byteCount cover the unfinished writes, and childByteCount the starts of programs among them.
 	writeCount, byteCount, childByteCount int
+	// borrowerByteCount covers the large messages with a sizeRefusal.
+	borrowerByteCount int
 	// activeCount covers the writes with isActive.
 	activeCount int
 	queues      map[queueKey]*writeQueue
@@ -123,7 +125,7 @@ func New(config Config) *Controller {
 
 // GetBacklog counts the unfinished writes.
 func (a *Controller) GetBacklog() Backlog {
-	return Backlog{WriteCount: a.writeCount - a.aborts.count, byteCount: a.byteCount, startCount: a.starts.Len()}
+	return Backlog{WriteCount: a.writeCount - a.aborts.count, byteCount: a.byteCount, startCount: a.starts.Len(), borrowerBytes: a.borrowerByteCount}
 }
 
 // Stage 1: ownership and load check.
@@ -140,6 +142,9 @@ func (a *Controller) AdmitRequest(r *Request, done func([]request.WriteResult)) 
 			refusals = a.updateRefusals()
 		}
 		w.refusal, w.overload = refusals.checkWrite(w.source), &refusals.limits
+		if w.message != nil && w.overload.largeMessage != nil {
+			w.sizeRefusal = w.overload.getSizeRefusal(getContentBytes(w.source))
+		}
 		a.addWrite(w)
 	}
 	a.completeRequestPart(r)
@@ -166,6 +171,8 @@ func (a *Controller) addBytes(w *write, byteCount int) {
 	a.byteCount += byteCount
 	if w.request == nil {
 		a.childByteCount += byteCount
+	} else if w.sizeRefusal != nil && w.byteCount > maxSmallBytes {
+		a.borrowerByteCount += byteCount
 	}
 }
 

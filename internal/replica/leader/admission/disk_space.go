@@ -15,15 +15,14 @@ const (
 	diskMarginDivisor  = 10
 	maxDiskMarginBytes = 512 << 20
 	// With less above the reserve than these percentages of a margin, a node shortens its log and its group gets no shard, starts and large messages are
-	// refused, and small steps wait.
+	// refused, and small steps wait. priorities.go has the exception.
 	logMarginPercent, startMarginPercent, smallStepMarginPercent = 200, 100, -50
-	// Large answers stop earlier than the fetches, steps and small messages that their transactions need in order to end.
-	answerMarginPercent = 50
+	// Large and then small answers stop earlier than the fetches and steps of the transactions that they do not concern.
+	answerMarginPercent, smallAnswerMarginPercent = 50, 25
 	// stateReservePercent covers the history of all open transactions, and the compaction that begins once half have ended.
 	stateReservePercent = 150
-	// A write that lets an open transaction end has endMarginPercent, and may also use the part of the reserve for the compaction.
-	// The state can be that far into the reserve, because rows in the cache take their space only at the next snapshot.
-	endMarginPercent, compactionReservePercent = -60, 50
+	// Work of the highest priority has floorMarginPercent, and may also use the part of the reserve for the compaction.
+	floorMarginPercent, compactionReservePercent = -60, 50
 	// diskBytesPerLogByte counts the log, a row, and the row's part of the reserve.
 	diskBytesPerLogByte = 3
 	// diskBytesPerWriteByte covers a message, which has a row of its own and a copy in its receiver's.

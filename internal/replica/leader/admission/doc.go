@@ -29,13 +29,13 @@
 //   - Replicated state on disk: 1/6 of the file system, at most 64 GiB; Starts. At twice either limit of the state, messages
 //     above 1 KiB.
 //   - Free space on the disks of a majority: one margin above the reserve of disk_space.go; Starts, and messages above 1 KiB. At
-//     the reserve, all messages except those for a waiter on a channel, which have endMarginPercent.
+//     the reserve, all messages.
 //   - Buffered messages and publications: One per KiB of memory, and 1/32 of the file system up to 12 GiB; at least 1/16
 //     of the memory up to 1 GiB and 1/24 of the file system; Those without a matching waiter in the key's group, if their sender has
 //     1/16 of the limit buffered; for a key with a subscriber, from 1.5 times the limit, and then also with a waiter if the topic has 1/16.
 //     At twice the limit, those of every sender.
 //   - Outbox to a group: max_outbox_bytes; Starts whose first step names that group. At eight times the limit, the publications
-//     to which it subscribes. Its disks refuse large ones one margin above their reserve, and all at half a margin.
+//     to which it subscribes. One margin above their reserve, its disks refuse the large ones of a topic that has 1 MiB.
 //   - Unanswered writes; uncommitted entries; unwritten history and data: 32 MiB; 16 MiB; 64 MiB; Starts, and at twice the
 //     limit all writes.
 //   - Age of the oldest uncommitted entry: 1 s; The same.
@@ -50,10 +50,13 @@
 //   - At the reserve of the disks, a step waits if it has over 1 KiB without an error, a start, a follow-up or a next stage. One
 //     of that size with any of those waits one margin earlier. Any other step that names another group at its reserve, or does not end
 //     its program, waits half a margin later. A client's start needs its margin in each group that its first step names.
-//   - Up to 64 last steps per second pass the limits of the state's bytes. After a fetch, they also use a part of the reserve,
-//     and so does the last step of a stage.
+//   - Up to 64 last steps per second pass the limits of the state's bytes. The last step of a transaction that has fetched passes all
+//     limits of the state and of the buffer, while the rows and their indexes take less than 3/4 of the memory.
 //
 // Fetches slow down as the reserve nears, and wait at it. The answers that any group has for this one wait half a margin above it,
-// and those from 256 bytes to 2 KiB half a margin below, unless they are a channel's message. Within two margins of it, no
+// and those from 256 bytes to 2 KiB a quarter above, unless they are a channel's message. Within two margins of it, no
 // shard moves to the group.
+//
+// The messages, answers, fetches and steps of open transactions pass the limits of the disks by their priority; see priorities.go.
+// Messages with a priority also pass the limits of the state.
 package admission

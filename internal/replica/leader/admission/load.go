@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -34,10 +33,9 @@ const messageBufferGauge = "bytes of buffered messages"
 // OverloadStatus holds the reason for refusing each kind of write at one moment. A nil error admits.
 type OverloadStatus struct {
 	start, resumption *request.Error
-	// largeMessage and smallMessage apply by maxSmallBytes, also to a message that matches a waiter.
-	largeMessage, smallMessage *request.Error
-	// atReserve applies to publications, and to messages without a waiter.
-	atReserve *request.Error
+	// largeMessage and smallMessage apply by maxSmallBytes, unless meter admits the message for its priority. atFloor applies to all.
+	largeMessage, smallMessage, atFloor *request.Error
+	meter                               *LoadMeter
 	// maxStartCount, if positive, is the number of unfinished starts at which the limit of open transactions is reached.
 	maxStartCount int
 	// maxUnfinishedBytes is the size of the unfinished writes at which the disks refuse large ones.
@@ -50,8 +48,8 @@ type OverloadStatus struct {
 	publications []subscriberRefusal
 }
 
-// subscriberRefusal applies to all publications, or to those above maxSmallBytes.
-type subscriberRefusal struct{ all, large *request.Error }
+// subscriberRefusal applies to all publications, or to those for which isLight does not hold.
+type subscriberRefusal struct{ all, heavy *request.Error }
 
 // messageUsage is what the state knows about the receivers and the sender of a message.
 type messageUsage struct {
@@ -60,12 +58,16 @@ type messageUsage struct {
 	// sourceBytes covers all senders on the message's channel or topic.
 	senderBytes, sourceBytes int
 	isLarge                  bool
+	waiterPriority           int
 }
+
+func (u *messageUsage) isLight() bool { return !u.isLarge || u.sourceBytes < maxLightTopicBytes }
 
 // readMessageUsage runs on the state stage.
 func readMessageUsage(state *engine.State, content *enginepb.MessageContent) messageUsage {
+	priority, hasWaiter := state.FindWaiterPriority(content)
 	return messageUsage{
-		hasMatchingWaiter: state.HasMatchingWaiter(content), subscribedGroups: state.ListSubscribedGroups(content.Address),
+		hasMatchingWaiter: hasWaiter, waiterPriority: priority, subscribedGroups: state.ListSubscribedGroups(content.Address),
 		senderBytes: state.GetBufferedBytes(content.Sender), sourceBytes: state.GetSourceBytes(content.Address),
 		isLarge: content.SizeVT() > maxSmallBytes,
 	}
@@ -74,12 +76,20 @@ func readMessageUsage(state *engine.State, content *enginepb.MessageContent) mes
 // isOutdated reports whether the writes of backlog have reached a limit since o was measured.
 func (o *OverloadStatus) isOutdated(backlog Backlog) bool {
 	return o.start == nil && o.maxStartCount > 0 && backlog.startCount >= o.maxStartCount ||
-		o.largeMessage == nil && o.maxUnfinishedBytes > 0 && backlog.byteCount > o.maxUnfinishedBytes
+		o.largeMessage == nil && o.maxUnfinishedBytes > 0 && backlog.getUnloggedBytes() > o.maxUnfinishedBytes
+}
+
+// getSizeRefusal returns what applies to a message of byteCount without a priority.
+func (o *OverloadStatus) getSizeRefusal(byteCount int) *request.Error {
+	if byteCount > maxSmallBytes {
+		return o.largeMessage
+	}
+	return o.smallMessage
 }
 
 // needsMessageUsage reports whether checkMessage can return an error.
 func (o *OverloadStatus) needsMessageUsage() bool {
-	return o.messageWithoutWaiter != nil || o.atReserve != nil || o.publications != nil
+	return o.messageWithoutWaiter != nil || o.publications != nil
 }
 
 func (o *OverloadStatus) checkMessage(usage messageUsage) *request.Error {
@@ -87,13 +97,11 @@ func (o *OverloadStatus) checkMessage(usage messageUsage) *request.Error {
 		if group >= len(o.publications) {
 			continue
 		}
-		if refusal := o.publications[group]; refusal.all != nil || usage.isLarge && refusal.large != nil {
-			return cmp.Or(refusal.all, refusal.large)
+		if refusal := o.publications[group]; refusal.all != nil || !usage.isLight() && refusal.heavy != nil {
+			return cmp.Or(refusal.all, refusal.heavy)
 		}
 	}
 	switch {
-	case o.atReserve != nil && (!usage.hasMatchingWaiter || len(usage.subscribedGroups) > 0):
-		return o.atReserve
 	case usage.hasMatchingWaiter && (len(usage.subscribedGroups) == 0 || usage.sourceBytes < o.maxSenderBytes):
 		return nil // A publication stays in the buffer, so a waiter does not exempt a topic that fills it.
 	case len(usage.subscribedGroups) == 0 && usage.senderBytes >= o.maxSenderBytes:
@@ -105,7 +113,13 @@ func (o *OverloadStatus) checkMessage(usage messageUsage) *request.Error {
 }
 
 // Backlog counts the writes that admission has not finished.
-type Backlog struct{ WriteCount, byteCount, startCount int }
+type Backlog struct {
+	WriteCount, byteCount, startCount int
+	// borrowerBytes is the part of byteCount that is refused unless LoadMeter.borrowDiskBytes counts it.
+	borrowerBytes int
+}
+
+func (b Backlog) getUnloggedBytes() int { return b.byteCount - b.borrowerBytes }
 
 // gauge is a quantity with a limit.
 type gauge struct {
@@ -177,23 +191,19 @@ func (m *LoadMeter) getSpareDiskBytes(unloggedBytes int) int {
 		m.GetStoreBacklog() - diskBytesPerLogByte*(m.Proposals.GetTotalBytes()-earlier.loggedBytes) - diskBytesPerWriteByte*unloggedBytes
 }
 
-// GetMaxReplyCount returns how many replies of the largest size fit above the reserve.
-func (m *LoadMeter) GetMaxReplyCount() int {
-	return max(0, m.getSpareDiskBytes(0)/(diskBytesPerLogByte*limits.MaxPayloadBytes))
-}
-
 // checkDisk returns an error unless the disks have marginPercent of a margin above their reserve.
 func (m *LoadMeter) checkDisk(marginPercent, unloggedBytes int, scope request.Scope) *request.Error {
-	missingBytes := scaleDiskMargin(m.diskSpace, marginPercent) - m.getSpareDiskBytes(unloggedBytes)
-	if marginPercent == endMarginPercent && missingBytes > 0 {
-		missingBytes -= m.State.Usage.RecordBytes * compactionReservePercent / 100
-	}
-	if missingBytes <= 0 {
+	return m.checkSpareBytes(scaleDiskMargin(m.diskSpace, marginPercent), unloggedBytes, scope)
+}
+
+func (m *LoadMeter) checkSpareBytes(minBytes, unloggedBytes int, scope request.Scope) *request.Error {
+	spareBytes := m.getSpareDiskBytes(unloggedBytes)
+	if spareBytes >= minBytes {
 		return nil
 	}
 	availableBytes := int(m.diskSpace.AvailableBytes)
 	return request.NewOverloadError(scope, 0, "group %d is overloaded: its disks have %d bytes available, and the reserve is %d",
-		m.Group, availableBytes, availableBytes+missingBytes)
+		m.Group, availableBytes, availableBytes+minBytes-spareBytes)
 }
 
 // MeasureLoad returns the refusals that apply now.
@@ -211,15 +221,16 @@ func (m *LoadMeter) MeasureLoad(backlog Backlog) OverloadStatus {
 	if m.getFreePublicationBytes() <= 0 {
 		status.publications = m.checkSubscribers(func(int) int { return 0 })
 	}
+	unloggedBytes := backlog.getUnloggedBytes()
 	sizes := m.Memory.listStartGauges(usage, backlog.startCount, m.GetFetchCount())
 	if status.start == nil {
-		status.start = cmp.Or(m.checkGauges(1, sizes[:]...), m.checkDisk(startMarginPercent, backlog.byteCount, request.ScopeClass),
+		status.start = cmp.Or(m.checkGauges(1, sizes[:]...), m.checkDisk(startMarginPercent, unloggedBytes, request.ScopeClass),
 			m.checkGauges(1, gauge{"transactions waiting for a verdict", m.GetUndecidedCount(), m.MaxBacklog}))
 	}
 	status.maxUnfinishedBytes = (m.getSpareDiskBytes(0) - scaleDiskMargin(m.diskSpace, startMarginPercent)) / diskBytesPerWriteByte
-	status.smallMessage = m.checkDisk(endMarginPercent, backlog.byteCount, request.ScopeClass)
-	status.atReserve = m.checkDisk(0, backlog.byteCount, request.ScopeWrite)
-	status.largeMessage = cmp.Or(m.checkGauges(resumptionFactor, sizes[1:]...), m.checkDisk(startMarginPercent, backlog.byteCount, request.ScopeWrite))
+	status.meter, status.atFloor = m, m.checkSpareBytes(-m.getBorrowableBytes(), unloggedBytes, request.ScopeClass)
+	status.smallMessage = m.checkDisk(0, unloggedBytes, request.ScopeWrite)
+	status.largeMessage = cmp.Or(m.checkGauges(resumptionFactor, sizes[1:]...), m.checkDisk(startMarginPercent, unloggedBytes, request.ScopeWrite))
 	if status.largeMessage != nil {
 		status.largeMessage.Scope = request.ScopeWrite // The client's small messages need no pause.
 	}

@@ -101,7 +101,7 @@ func (b *lookupBatch) newQuery(backlogAllowance int) *lookupQuery {
 		if w.source.Recipient != "" {
 			query.recipients = append(query.recipients, recipientLookup{i, w.source.Recipient})
 		}
-		query.needsMessageUsages = query.needsMessageUsages || w.overload.needsMessageUsage()
+		query.needsMessageUsages = query.needsMessageUsages || w.needsMessageUsage()
 	}
 	return query
 }
@@ -174,8 +174,14 @@ func (a *Controller) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) 
 	receivers := answer.receivers
 	for i, w := range batch.messages {
 		w.queue.lookupCount--
-		if w.overload.needsMessageUsage() {
-			w.refusal = w.overload.checkMessage(answer.messageUsages[i])
+		if w.needsMessageUsage() {
+			w.refusal = w.checkMessageLimits(&answer.messageUsages[i])
+		}
+		if w.refusal != nil && w.refusal == w.sizeRefusal {
+			for len(receivers) > 0 && receivers[0].MessageIndex == i {
+				receivers = receivers[1:]
+			}
+			continue
 		}
 		newest, rejection := validator.FindNewest(a.State, w.source.Kind == request.Publication, w.source.Name)
 		if rejection != nil {
@@ -191,6 +197,18 @@ func (a *Controller) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) 
 			}
 		}
 	}
+}
+
+func (w *write) needsMessageUsage() bool {
+	return w.sizeRefusal != nil || w.overload.needsMessageUsage()
+}
+
+func (w *write) checkMessageLimits(usage *messageUsage) *request.Error {
+	usage.isLarge = getContentBytes(w.source) > maxSmallBytes
+	if err := w.overload.checkMessage(*usage); err != nil || w.sizeRefusal == nil || w.overload.meter.admitsMessage(usage, w.byteCount) {
+		return err
+	}
+	return w.sizeRefusal
 }
 
 func (a *Controller) handleHistoryAnswer(batch *lookupBatch, exists []bool, receipts []history.Receipt, err error) {

@@ -20,14 +20,16 @@ const (
 	// fetchJobBytes estimates the leader's memory for one pending fetch, without its body.
 	fetchJobBytes      = 1 << 10
 	memoryAlarmPercent = 80
+	ceilingPercent     = 75
 )
 
 // The limits for rows on disk.
 const (
-	// A transaction on disk keeps up to 128 bytes of indexes in memory, and a message about 200. At their limits, the
-	// transactions thus take 40% of the memory, and the messages 20%.
-	memoryBytesPerTransaction = 320
-	memoryBytesPerMessage     = 1 << 10
+	// These are the indexes that a row on disk keeps in memory. At their limits, the transactions thus take 40% of the memory,
+	// and the messages 20%.
+	transactionIndexBytes, messageIndexBytes = 128, 200
+	memoryBytesPerTransaction                = 320
+	memoryBytesPerMessage                    = 1 << 10
 	// defaultTransactionCount applies if the size of the memory is unknown.
 	defaultTransactionCount = 10_000_000
 	// The files have up to twice the size of their live rows. The remainder of the disk is for the log and the history.
@@ -43,16 +45,19 @@ type MemoryLimits struct {
 	stateBytes, messageBytes         int
 	transactionCount, messageCount   int
 	stateDiskBytes, messageDiskBytes int
+	// ceilingBytes bounds the rows and indexes in memory for a step that passes the other limits because it follows a payment.
+	ceilingBytes int
 }
 
 // NewMemoryLimits returns the limits for a node with memoryBytes of memory. Zero means that the size is unknown.
 func NewMemoryLimits(memoryBytes int) MemoryLimits {
 	if memoryBytes == 0 {
-		return MemoryLimits{stateBytes: maxStateBytes, messageBytes: maxBufferedMessageBytes, transactionCount: defaultTransactionCount}
+		return MemoryLimits{stateBytes: maxStateBytes, messageBytes: maxBufferedMessageBytes, transactionCount: defaultTransactionCount, ceilingBytes: maxStateBytes}
 	}
 	return MemoryLimits{
 		stateBytes: min(maxStateBytes, memoryBytes/stateDivisor), messageBytes: min(maxBufferedMessageBytes, memoryBytes/messageDivisor),
 		transactionCount: memoryBytes / memoryBytesPerTransaction, messageCount: memoryBytes / memoryBytesPerMessage,
+		ceilingBytes: memoryBytes / 100 * ceilingPercent,
 	}
 }
 
@@ -89,6 +94,18 @@ func (l MemoryLimits) listStartGauges(usage engine.Usage, startCount, fetchCount
 		{"bytes of state in memory", usage.RecordBytes - usage.DiskBytes + fetchCount*fetchJobBytes, l.stateBytes},
 		{"bytes of state on disk", usage.DiskBytes, cmp.Or(l.stateDiskBytes, l.stateBytes)},
 	}
+}
+
+// getMinPriority returns the priority that a large message needs, which rises from twice to three times the limit of the state in memory.
+func (l MemoryLimits) getMinPriority(usage engine.Usage, fetchCount int) int {
+	memory := l.listStartGauges(usage, 0, fetchCount)[1]
+	return 1 + max(0, memory.value-resumptionFactor*memory.limit)*engine.MaxPriority/memory.limit
+}
+
+// isBelowCeiling compares the rows and their indexes with ceilingBytes.
+func (l MemoryLimits) isBelowCeiling(usage engine.Usage) bool {
+	indexBytes := (usage.OpenTransactionCount+usage.ChildStartCount)*transactionIndexBytes + usage.MessageCount*messageIndexBytes
+	return usage.RecordBytes-usage.DiskBytes+indexBytes < l.ceilingBytes
 }
 
 // CheckUsage returns the cause of an alarm if usage has reached memoryAlarmPercent of a limit.

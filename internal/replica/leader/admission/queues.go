@@ -131,10 +131,8 @@ func (r *Refusals) checkWrite(source *request.Write) *request.Error {
 		return r.limits.start
 	case r.limits.resumption != nil:
 		return r.limits.resumption
-	case isMessage && r.limits.smallMessage != nil:
-		return r.limits.smallMessage
-	case isMessage && r.limits.largeMessage != nil && getContentBytes(source) > maxSmallBytes:
-		return r.limits.largeMessage
+	case isMessage && r.limits.atFloor != nil:
+		return r.limits.atFloor
 	case r.queues != nil:
 		return r.queues[getQueueKey(source)]
 	}

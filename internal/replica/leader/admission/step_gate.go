@@ -73,7 +73,7 @@ func NewStepGate(config StepGateConfig) *StepGate {
 
 func (g *StepGate) getDestination(group int) *destination {
 	for len(g.destinations) <= group {
-		g.destinations = append(g.destinations, destination{capacity: capacity{math.MaxInt, math.MaxInt, unlimitedAnswerBytes, false, false}})
+		g.destinations = append(g.destinations, destination{capacity: capacity{math.MaxInt, math.MaxInt, unlimitedAnswerBytes, 0, false, false}})
 	}
 	return &g.destinations[group]
 }
@@ -90,7 +90,7 @@ func (g *StepGate) ListGroupLimits() (limits []*enginepb.GroupLimit) {
 			}
 			limits = append(limits, &enginepb.GroupLimit{
 				Group: uint32(group), AnswerBytes: uint64(d.answerBytes), RefusesShards: d.refusesShards,
-				LimitsSmallAnswers: d.limitsSmallAnswers,
+				LimitsSmallAnswers: d.limitsSmallAnswers, MinPriority: uint32(d.minPriority),
 			})
 		}
 	}
@@ -112,6 +112,7 @@ func (g *StepGate) HandleTick(now time.Duration, beginsWindow bool) {
 		g.announced = &peerpb.Capacity{
 			FreeBytes: new(int64(own.freeBytes)), FreeDiskBytes: new(int64(own.freeDiskBytes)),
 			AnswerBytes: new(uint64(own.answerBytes)), RefusesShards: new(own.refusesShards), LimitsSmallAnswers: new(own.limitsSmallAnswers),
+			MinPriority: new(uint32(own.minPriority)),
 		}
 	}
 	if beginsWindow {
@@ -125,7 +126,7 @@ func (g *StepGate) HandleTick(now time.Duration, beginsWindow bool) {
 		g.isLimited = g.isLimited || d.freeBytes <= g.unaskedBytes.getAmount(group)
 		if d.isSilent && beginsWindow {
 			g.Peers.ProbeGroup(group)
-		} else if beginsWindow && group != g.Group && (d.answerBytes == 0 || d.refusesShards) {
+		} else if beginsWindow && group != g.Group && d.refusesShards {
 			// Nothing else may flow that would tell when the limit ends.
 			g.Peers.SendToScheduler(group, &peerpb.Frame{CapacityQueries: []*peerpb.CapacityQuery{{}}})
 		}
@@ -201,19 +202,15 @@ func getDiskMarginPercent(task *programpb.Task, growth *engine.Growth, isHome bo
 	return nil
 }
 
-// getLastStepMarginPercent returns nil unless the step ends a transaction that has waited in the state, or a stage that has fetched.
-// That stage may have paid, and so may refuse a cancellation. A loop of such stages is bounded, since fetches wait at the reserve.
-func getLastStepMarginPercent(task *programpb.Task, growth *engine.Growth, isHome bool) *int32 {
+// getStepPriority bounds a loop of stages: each begins without a priority, and gains one only by work that has passed a limit.
+func getStepPriority(task *programpb.Task, growth *engine.Growth, endsFetchingStage bool) int {
 	switch {
-	case growth.HasCompletion && engine.HasFetch(task.Record):
-		if isHome {
-			return new(int32(endMarginPercent))
-		}
-		return new(int32(smallStepMarginPercent))
-	case !growth.HasCompletion || growth.HasContinuation || len(task.Record) == 0:
-		return nil
+	case endsFetchingStage:
+		return endPriority
+	case growth.HasContinuation:
+		return engine.GetRecordPriority(engine.MeasureLargeChoices(task.Record))
 	}
-	return getDiskMarginPercent(task, growth, isHome)
+	return engine.GetRecordPriority(len(task.Record))
 }
 
 func newCapacityQuery(task *programpb.Task, growth *engine.Growth, addition *engine.Addition) *peerpb.CapacityQuery {
@@ -226,9 +223,13 @@ func newCapacityQuery(task *programpb.Task, growth *engine.Growth, addition *eng
 		receivedBytes = engine.MeasureReceivedBytes(task.Record)
 	}
 	isHome := addition == &growth.Additions[0]
+	endsFetchingStage := growth.HasCompletion && engine.HasFetch(task.Record)
 	return &peerpb.CapacityQuery{
-		DiskMarginPercent: getDiskMarginPercent(task, growth, isHome), LastStepMarginPercent: getLastStepMarginPercent(task, growth, isHome),
-		Messages: addition.Messages, MessageSizes: addition.MessageSizes,
+		DiskMarginPercent: getDiskMarginPercent(task, growth, isHome), ByteCount: uint32(addition.ByteCount),
+		Priority:       uint32(getStepPriority(task, growth, endsFetchingStage)),
+		IsLastStep:     endsFetchingStage || growth.HasCompletion && !growth.HasContinuation && len(task.Record) > 0,
+		FollowsPayment: endsFetchingStage && !growth.HasContinuation,
+		Messages:       addition.Messages, MessageSizes: addition.MessageSizes,
 		ReceivedBytes: uint32(receivedBytes),
 		StartCount:    uint32(max(0, addition.StartCount-freedCount)), StartBytes: uint32(max(0, addition.StartBytes-freedBytes)),
 	}
@@ -268,7 +269,9 @@ func (g *StepGate) answerQuery(query *peerpb.CapacityQuery, done func(*request.E
 func (g *StepGate) ReceiveFrame(group int, frame *peerpb.Frame) {
 	if c := frame.Capacity; c != nil {
 		*g.getDestination(group) = destination{
-			capacity: capacity{int(c.GetFreeBytes()), int(c.GetFreeDiskBytes()), int(c.GetAnswerBytes()), c.GetRefusesShards(), c.GetLimitsSmallAnswers()},
+			capacity: capacity{
+				int(c.GetFreeBytes()), int(c.GetFreeDiskBytes()), int(c.GetAnswerBytes()), int(c.GetMinPriority()), c.GetRefusesShards(), c.GetLimitsSmallAnswers(),
+			},
 		}
 	}
 	for _, reply := range frame.CapacityReplies {

@@ -20,9 +20,11 @@ import (
 //   - A receiver's commit removes its message from the buffer.
 //   - A message with a waiter is admitted, so a pipeline advances from its last stage, however full the buffer is.
 //
-// No higher limit suffices for the bytes of the state and of the disks, which messages, wake-ups and replies can raise beyond it. The
-// transactions that hold those bytes would then wait for each other. So their last steps also have an allowance per window, which
-// no size of the state limits. The reserve of the disks and the number of open transactions still bound what those add.
+// No higher limit suffices for the bytes of the state, which messages, wake-ups and replies can raise beyond it. So last steps
+// also have an allowance per window, which no size of the state limits. priorities.go has the rule for the disks.
+//
+// A transaction that has paid must not wait for others until its deadline aborts it. Its last step therefore passes the limits of the
+// state and of the buffer, up to a ceiling of the memory. Refusing the starts of clients is what bounds these steps.
 
 const (
 	// The limits for the starts of programs, and for the messages of receivers, are this percentage of those for clients.
@@ -55,6 +57,7 @@ const (
 	grantedStartBytes
 	grantedMessageBytes
 	grantedLastStepBytes
+	grantedBorrowedBytes
 	grantedSourceBytes  // By sender, and channel or topic.
 	grantedChannelBytes // By channel or topic.
 	grantedAwaitedBytes // By address.
@@ -63,21 +66,25 @@ const (
 
 // capacity has the fields of peerpb.Capacity.
 type capacity struct {
-	freeBytes, freeDiskBytes, answerBytes int
-	refusesShards, limitsSmallAnswers     bool
+	freeBytes, freeDiskBytes, answerBytes, minPriority int
+	refusesShards, limitsSmallAnswers                  bool
 }
 
 // measureCapacity returns the share of each group.
 func (m *LoadMeter) measureCapacity() capacity {
 	spareBytes, groupCount := m.getSpareDiskBytes(0), max(1, m.State.ShareCount)
 	freeDiskBytes := (spareBytes - scaleDiskMargin(m.diskSpace, startMarginPercent)) / diskBytesPerLogByte
-	return capacity{
+	c := capacity{
 		freeBytes: min(m.getFreeBytes(), freeDiskBytes) / (unaskedDivisor * groupCount), freeDiskBytes: freeDiskBytes / (unaskedDivisor * groupCount),
 		// Each group can have that much in its outbox, and this one in each unapplied entry.
 		answerBytes:        min(max(0, spareBytes-scaleDiskMargin(m.diskSpace, answerMarginPercent))/diskBytesPerLogByte/(groupCount+proposals.MaxUnappliedEntries), unlimitedAnswerBytes),
 		refusesShards:      spareBytes < scaleDiskMargin(m.diskSpace, logMarginPercent),
-		limitsSmallAnswers: spareBytes < scaleDiskMargin(m.diskSpace, smallStepMarginPercent),
+		limitsSmallAnswers: spareBytes < scaleDiskMargin(m.diskSpace, smallAnswerMarginPercent),
 	}
+	if c.answerBytes == 0 {
+		c.answerBytes, c.minPriority = borrowedAnswerBytes, m.getMinBorrowerPriority()
+	}
+	return c
 }
 
 // getFreeBytes returns how much steps can add before a limit of checkCapacity other than that of the disks may apply.
@@ -102,13 +109,23 @@ func (m *LoadMeter) listProgramStartGauges(usage engine.Usage) [3]gauge {
 // checkCapacity returns the refusal of query, or nil, and then counts it. usages is parallel to query.Messages.
 func (m *LoadMeter) checkCapacity(query *peerpb.CapacityQuery, usages []messageUsage) *request.Error {
 	countErr, bytesErr := m.checkProgramStarts(query)
-	bytesErr = cmp.Or(m.checkDiskMargin(query.DiskMarginPercent), bytesErr)
 	allowance := grantKey{kind: grantedLastStepBytes}
-	usesAllowance := bytesErr != nil && query.LastStepMarginPercent != nil && m.grants.getAmount(allowance) < lastStepAllowanceBytes
-	if usesAllowance {
-		bytesErr = m.checkDiskMargin(query.LastStepMarginPercent)
+	usesAllowance := bytesErr != nil && query.IsLastStep && m.grants.getAmount(allowance) < lastStepAllowanceBytes
+	isExempt := query.FollowsPayment && m.Memory.isBelowCeiling(m.State.Usage)
+	if isExempt {
+		countErr = nil
 	}
-	if err := cmp.Or(bytesErr, countErr, m.checkProgramMessages(query, usages)); err != nil {
+	if isExempt || usesAllowance {
+		bytesErr = nil
+	}
+	if err := cmp.Or(bytesErr, countErr, m.checkProgramMessages(query, usages, isExempt)); err != nil {
+		return err
+	}
+	priority := int(query.Priority)
+	for i := range usages {
+		priority = max(priority, usages[i].waiterPriority) // The waiter may need this step in order to end.
+	}
+	if err := m.checkDiskMargin(query.DiskMarginPercent); err != nil && !m.borrowDiskBytes(priority, int(query.ByteCount)) {
 		return err
 	}
 	if usesAllowance {
@@ -167,7 +184,7 @@ func (m *LoadMeter) checkProgramStarts(query *peerpb.CapacityQuery) (countErr, b
 }
 
 // checkProgramMessages clears hasMatchingWaiter in the usages that exceed maxAwaitedBytes.
-func (m *LoadMeter) checkProgramMessages(query *peerpb.CapacityQuery, usages []messageUsage) *request.Error {
+func (m *LoadMeter) checkProgramMessages(query *peerpb.CapacityQuery, usages []messageUsage, ignoresBuffer bool) *request.Error {
 	if len(usages) == 0 {
 		return nil
 	}
@@ -177,6 +194,9 @@ func (m *LoadMeter) checkProgramMessages(query *peerpb.CapacityQuery, usages []m
 	if query.ReceivedBytes > 0 {
 		status = m.checkMessageBuffer(bufferedBytes, limit*programLimitPercent/100)
 		status.subscribedPublication, status.maxSenderBytes = status.messageWithoutWaiter, limit/receiverSenderDivisor
+	}
+	if ignoresBuffer {
+		status = OverloadStatus{}
 	}
 	var sentBytes uint32
 	for _, size := range query.MessageSizes {

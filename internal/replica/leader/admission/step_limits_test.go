@@ -32,8 +32,8 @@ func TestProgramMessagesWaitByTheirShareOfTheBuffer(t *testing.T) {
 		"another sender":             {limit, messageUsage{sourceBytes: limit}, 0, false},
 		"twice the limit":            {2 * limit, messageUsage{}, 0, true},
 		"waiter":                     {4 * limit, messageUsage{hasMatchingWaiter: true, senderBytes: limit, sourceBytes: limit}, 0, false},
-		"waiter of a heavy topic":    {limit * 3 / 2, messageUsage{true, []int{0}, limit, limit, false}, 0, true},
-		"waiter of a light topic":    {2 * limit, messageUsage{true, []int{0}, limit, 0, false}, 0, false},
+		"waiter of a heavy topic":    {limit * 3 / 2, messageUsage{true, []int{0}, limit, limit, false, 0}, 0, true},
+		"waiter of a light topic":    {2 * limit, messageUsage{true, []int{0}, limit, 0, false, 0}, 0, false},
 		"receiver":                   {limit, heavy, 1, false},
 		"receiver, twice the limit":  {2 * limit, messageUsage{senderBytes: limit / 4, sourceBytes: limit / 4}, 1, false},
 		"receiver that frees more":   {9 * limit, messageUsage{}, 100, false},
@@ -102,9 +102,9 @@ func TestSomeLastStepsPassTheLimitsOfTheBytes(t *testing.T) {
 		"full state, first step":             {fullState, parent, nil, 200, 0},
 		"full state, next stage":             {fullState, stage, waited, 200, 0},
 		"full state, stage with a fetch":     {fullState, stage, paid, 200, expectedCount},
-		"at the reserve, stage with a fetch": {engine.Usage{}, stage, paid, 0, expectedCount},
+		"at the reserve, stage with a fetch": {engine.Usage{}, stage, paid, 0, expectedCount + 1},
 		"at the reserve":                     {engine.Usage{}, parent, waited, 0, 0},
-		"at the reserve, after a fetch":      {engine.Usage{}, parent, paid, 0, expectedCount},
+		"at the reserve, after a fetch":      {engine.Usage{}, parent, paid, 0, expectedCount + 1},
 		"deep in the reserve":                {engine.Usage{}, parent, paid, -70, 0},
 	} {
 		meter, space := newIdleMeter(limits, test.usage, 0), &peerpb.DiskSpace{SizeBytes: diskBytes}
@@ -117,31 +117,6 @@ func TestSomeLastStepsPassTheLimitsOfTheBytes(t *testing.T) {
 		}
 		if count != test.expectedCount {
 			t.Errorf("%s: %d steps are admitted, expected %d", name, count, test.expectedCount)
-		}
-	}
-}
-
-func TestSmallMessageWithAWaiterUsesAPartOfTheReserve(t *testing.T) {
-	const diskBytes, stateBytes = 1 << 30, 300 << 20
-	usage, waiter := engine.Usage{RecordBytes: stateBytes}, messageUsage{hasMatchingWaiter: true}
-	for name, test := range map[string]struct {
-		spareBytes int
-		usage      messageUsage
-		isRefused  bool
-	}{
-		"waiter":                    {-stateBytes / 2, waiter, false},
-		"no waiter":                 {-1, messageUsage{}, true},
-		"publication":               {-1, messageUsage{hasMatchingWaiter: true, subscribedGroups: []int{0}}, true},
-		"no room for the histories": {-stateBytes, waiter, true},
-	} {
-		meter, space := newIdleMeter(NewMemoryLimits(0), usage, 0), &peerpb.DiskSpace{SizeBytes: diskBytes}
-		space.AvailableBytes = int64(test.spareBytes - GetSpareDiskBytes(space, usage))
-		meter.SetDiskSpace(space)
-		meter.HandleTick(0)
-		status := meter.MeasureLoad(Backlog{})
-		isRefused := status.smallMessage != nil || (status.needsMessageUsage() && status.checkMessage(test.usage) != nil)
-		if isRefused != test.isRefused {
-			t.Errorf("%s: isRefused=%t, expected %t", name, isRefused, test.isRefused)
 		}
 	}
 }

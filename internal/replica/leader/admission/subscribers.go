@@ -36,9 +36,10 @@ func (m *LoadMeter) checkSubscribers(getAddedBytes func(group int) int) []subscr
 		refusal := &refusals[group]
 		refusal.all = m.Congestion.CheckOutbox(group, outboxFactor, getAddedBytes(group))
 		if m.getSubscriberDiskBytes(group) <= getAddedBytes(group) {
-			refusal.large = request.NewOverloadError(request.ScopeWrite, 0, "group %d subscribes to the key, and its disks are near their reserve", group)
-			if refusal.all == nil && m.destinations[group].answerBytes == 0 {
-				refusal.all = refusal.large
+			refusal.heavy = request.NewOverloadError(request.ScopeWrite, 0, "group %d subscribes to the key, and its disks are near their reserve", group)
+			outboxBytes := m.State.Streams[group].UnacknowledgedBytes + getAddedBytes(group)
+			if d := m.destinations[group]; refusal.all == nil && (d.minPriority > endPriority || outboxBytes >= max(d.answerBytes, maxLightTopicBytes)) {
+				refusal.all = refusal.heavy
 			}
 		}
 	}

@@ -76,6 +76,8 @@ type write struct {
 	prediction *steps.Run
 	// overload is the load at admission. The look-up decides whether it refuses the message.
 	overload *OverloadStatus
+	// sizeRefusal applies to the message unless its priority suffices.
+	sizeRefusal *request.Error
 
 	// queue is where the write waits for its slot, which it occupies while isActive is set.
 	queue    *writeQueue

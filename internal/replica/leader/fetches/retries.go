@@ -64,7 +64,7 @@ func (f *Scheduler) GetProgress(key stateview.FetchKey) (progress Progress) {
 		return progress
 	}
 	queue := job.queue
-	progress.InFlightCount, progress.QueuedCount = queue.getStartedCount(), queue.fresh.Len()+queue.backlog.Len()+queue.blockingCount
+	progress.InFlightCount, progress.QueuedCount = queue.getStartedCount(), queue.fresh.Len()+queue.backlog.Len()+queue.blockingCount+queue.countAwaitingSpace()
 	progress.IsBreakerOpen = queue.gate.isBreakerOpen()
 	if job.retry != nil {
 		progress.Failure = job.retry.failure

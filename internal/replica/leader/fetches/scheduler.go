@@ -29,8 +29,7 @@ const maxFetchRecordBytes = 32 << 20
 
 // Config holds the dependencies of a Scheduler.
 type Config struct {
-	// GetMaxReplyCount returns for how many replies the disks have room.
-	GetMaxReplyCount func() int
+	Disks DiskGate
 
 	ClusterID string
 	Self      platform.NodeID
@@ -115,6 +114,8 @@ type endpointQueue struct {
 	// The jobs of unclaimable wait for a failed archive, and those of unresumed for the resumption after an exact restore,
 	// before which clients may still repeat a cancellation. Those of unreleased have a claim that is not archived yet.
 	unclaimable, unresumed, unreleased fifo.Queue[*Job]
+	// awaitingSpace is indexed by priority.
+	awaitingSpace []fifo.Queue[*Job]
 	// claimed holds the jobs whose claim is granted and that wait for a slot.
 	claimed            fifo.Queue[*Job]
 	proposedClaimCount int
@@ -383,6 +384,7 @@ func (f *Scheduler) HandleTick(now time.Duration) {
 	}
 	f.gate.HandleTick(now)
 	f.resumeArchivedJobs()
+	f.resumeJobsWithSpace()
 	f.completePause()
 	f.removeEndedJobs()
 }
@@ -428,7 +430,7 @@ func (f *Scheduler) startJobs(queue *endpointQueue) {
 	}
 	// A request is claimed only for a free slot, because a claim delays a cancellation, and a crash makes its outcome unknown.
 	limits := f.getLimits(&endpoint)
-	limits.maxConcurrency = min(limits.maxConcurrency, f.GetMaxReplyCount())
+	limits.maxConcurrency = min(limits.maxConcurrency, f.Disks.GetMaxReplyCount())
 	if f.isClaimingPaused && !endpoint.ReadOnly {
 		limits.maxConcurrency = 0
 	}
@@ -457,6 +459,8 @@ func (f *Scheduler) startFetch(job *Job, endpoint *platform.Endpoint) {
 	switch hasReply := job.hasUnverifiedReply(); {
 	case job.isOperationEnded:
 		f.endJob(job)
+	case !f.Disks.AdmitsFetch(job.getPriority()):
+		f.awaitSpace(job)
 	case job.needsAttestation:
 		job.needsAttestation = false
 		f.gate.HoldInheritedFetch(job)
