@@ -70,6 +70,10 @@ func (r *Replica) getUsage() engine.Usage {
 
 func (r *Replica) checkDiskSpace() error { return admission.CheckDiskSpace(r.diskSpace, r.getUsage()) }
 
+func (r *Replica) checkExecutableSize(byteCount int) error {
+	return admission.CheckExecutableSize(r.getMajorityDiskSpace(), r.getUsage(), byteCount)
+}
+
 // getMajorityDiskSpace returns the fullest disk of the best majority that is up, or nil. A fuller one only stops its own node.
 func (r *Replica) getMajorityDiskSpace() *peerpb.DiskSpace {
 	if r.diskSpace == nil {

@@ -268,7 +268,7 @@ func (r *Replica) createServices(env environment) {
 	r.Writes = newWriteService(r.config.Stages, r.scheduling, r.leadership, r.config.Statistics)
 	r.Outcomes = newOutcomeService(env, r.leadership, r.machine, r.history, r.watchers)
 	r.Reads = newReadService(r.leadership, r.machine, r.shardMap, r.readCoordinator)
-	r.Deployments = newDeploymentService(env, r.leadership, r.machine, r.replicator, r.config.Stages, r.config.Fetcher)
+	r.Deployments = newDeploymentService(env, r.leadership, r.machine, r.replicator, r.config.Stages, r.config.Fetcher, r.checkExecutableSize)
 	r.Backups = newBackupService(env, r.leadership, r.machine, r.history, r.checkpoints)
 	r.Restores = &RestoreService{environment: env, leadership: r.leadership, machine: r.machine, clock: r.clock}
 	r.Archive = &ArchiveService{r.archive}

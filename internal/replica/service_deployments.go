@@ -33,13 +33,15 @@ type DeploymentService struct {
 	// fetcher is confined to the scheduling stage.
 	fetcher platform.Fetcher
 	copying deploymentCopy
+	// checkSize returns an error unless the disks have room for an executable.
+	checkSize func(byteCount int) error
 }
 
 func newDeploymentService(
 	env environment, leadership *leadership, machine *stateMachine, replicator *executableReplicator,
-	stages platform.Stages, fetcher platform.Fetcher,
+	stages platform.Stages, fetcher platform.Fetcher, checkSize func(byteCount int) error,
 ) *DeploymentService {
-	return &DeploymentService{env, leadership, machine, replicator, stages, fetcher, deploymentCopy{}}
+	return &DeploymentService{env, leadership, machine, replicator, stages, fetcher, deploymentCopy{}, checkSize}
 }
 
 // Deployment identifies a deployment. ID is the hexadecimal SHA-256 of its executable.
@@ -125,6 +127,10 @@ func (s *DeploymentService) describeDeployment(deployment *enginepb.Deployment) 
 func (s *DeploymentService) StageDeployment(executable []byte, done func(*Deployment, *request.Error)) {
 	if err := s.leadership.checkServing(); err != nil {
 		done(nil, err)
+		return
+	}
+	if err := s.checkSize(len(executable)); err != nil {
+		done(nil, request.NewError(request.FailedPrecondition, "group %d cannot store the executable: %v", s.self.Group, err))
 		return
 	}
 	finishStaging := func(staged *Deployment, err *request.Error) {

@@ -136,3 +136,20 @@ func TestPublicationsForASubscriberWithFullDisksAreRefused(t *testing.T) {
 	removeFiles()
 	h.requireNoError(publish(h.ctx))
 }
+
+func TestExecutableIsRefusedOnFullDisks(t *testing.T) {
+	t.Parallel()
+	h := startSmallDiskCluster(t, nil)
+	executable, err := os.ReadFile(buildGrowthProgram(t))
+	h.requireNoError(err)
+	executable = append(executable, 0) // It gets another ID.
+	removeFiles := h.fillDisks()
+	if _, err = h.client.Deploy(h.ctx, executable); !strings.Contains(fmt.Sprint(err), "cannot store the executable: its disks have") {
+		t.Fatalf("the result is %v, expected a refusal that names the disks", err)
+	}
+	removeFiles()
+	h.waitUntil("the executable is deployed", func() bool {
+		_, err = h.client.Deploy(h.ctx, executable)
+		return err == nil
+	})
+}

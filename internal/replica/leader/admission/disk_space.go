@@ -48,6 +48,21 @@ func GetSpareDiskBytes(space *peerpb.DiskSpace, usage engine.Usage) int {
 	return spareBytes
 }
 
+// getBorrowableBytes returns how far below the reserve the floor is.
+func getBorrowableBytes(space *peerpb.DiskSpace, usage engine.Usage) int {
+	return usage.RecordBytes*compactionReservePercent/100 - scaleDiskMargin(space, floorMarginPercent)
+}
+
+// CheckExecutableSize lets an executable use the disks down to the floor, since it may be what ends the open transactions. A
+// follower briefly has two copies.
+func CheckExecutableSize(space *peerpb.DiskSpace, usage engine.Usage, byteCount int) error {
+	missingBytes := 2*byteCount - GetSpareDiskBytes(space, usage) - getBorrowableBytes(space, usage)
+	if space == nil || missingBytes <= 0 {
+		return nil
+	}
+	return fmt.Errorf("its disks have %d bytes available, and an executable of %d bytes needs %d", space.AvailableBytes, byteCount, int(space.AvailableBytes)+missingBytes)
+}
+
 // CheckDiskSpace returns the cause of an alarm if the node with space should shorten its log.
 func CheckDiskSpace(space *peerpb.DiskSpace, usage engine.Usage) error {
 	spareBytes := GetSpareDiskBytes(space, usage)

@@ -228,7 +228,7 @@ func (m *LoadMeter) MeasureLoad(backlog Backlog) OverloadStatus {
 			m.checkGauges(1, gauge{"transactions waiting for a verdict", m.GetUndecidedCount(), m.MaxBacklog}))
 	}
 	status.maxUnfinishedBytes = (m.getSpareDiskBytes(0) - scaleDiskMargin(m.diskSpace, startMarginPercent)) / diskBytesPerWriteByte
-	status.meter, status.atFloor = m, m.checkSpareBytes(-m.getBorrowableBytes(), unloggedBytes, request.ScopeClass)
+	status.meter, status.atFloor = m, m.checkSpareBytes(-getBorrowableBytes(m.diskSpace, usage), unloggedBytes, request.ScopeClass)
 	status.smallMessage = m.checkDisk(0, unloggedBytes, request.ScopeWrite)
 	status.largeMessage = cmp.Or(m.checkGauges(resumptionFactor, sizes[1:]...), m.checkDisk(startMarginPercent, unloggedBytes, request.ScopeWrite))
 	if status.largeMessage != nil {

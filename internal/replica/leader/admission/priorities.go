@@ -22,18 +22,13 @@ const (
 	borrowedAnswerBytes = 128 << 10
 )
 
-// getBorrowableBytes returns how far below the reserve the floor is.
-func (m *LoadMeter) getBorrowableBytes() int {
-	return m.State.Usage.RecordBytes*compactionReservePercent/100 - scaleDiskMargin(m.diskSpace, floorMarginPercent)
-}
-
 // getMinPriority returns the least positive priority for which spareBytes suffice. It exceeds engine.MaxPriority below the floor.
 func (m *LoadMeter) getMinPriority(spareBytes int) int {
 	topBytes := scaleDiskMargin(m.diskSpace, answerMarginPercent)
 	if spareBytes >= topBytes {
 		return 1
 	}
-	rangeBytes := max(1, topBytes+m.getBorrowableBytes())
+	rangeBytes := max(1, topBytes+getBorrowableBytes(m.diskSpace, m.State.Usage))
 	return min(((topBytes-spareBytes)*engine.MaxPriority+rangeBytes-1)/rangeBytes, engine.MaxPriority+1)
 }
 
