@@ -658,6 +658,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [At the reserve of the disks, the messages that would end transactions were refused](proofs-refused-at-the-reserve.md)
 - [Transactions that had filled the disks could not end](priorities-at-the-reserve.md)
 - [Uploads of executables ignored the reserve of the disks](uploads-ignore-the-reserve.md)
+- [A failed target of a resize filled the memory of its source](failed-target-fills-the-outbox.md)
 - [The Go client paused before it followed a leader hint](pause-before-following-a-hint.md)
 - [A commit's timestamp was below its end time](timestamp-below-end-time.md)
 - [A refused resolution could still be recorded](refused-resolution-applies-later.md)

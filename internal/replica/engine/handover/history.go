@@ -21,8 +21,12 @@ import (
 // source's outcomes, audits and receipts for all shards that it will receive, before the first of them moves. That delays no
 // transaction. Apply cannot read the history, so the leader logs the existing blocks, and Apply forwards the new ones.
 
-// historyCopyTimeout ends the copy for a resize that is paused or abandoned.
-const historyCopyTimeout = time.Minute
+const (
+	// historyCopyTimeout ends the copy for a resize that is paused or abandoned.
+	historyCopyTimeout = time.Minute
+	// With maxTargetOutboxBytes unacknowledged, the copy ends too, since it adds each new audit. A later one continues it.
+	maxTargetOutboxBytes = 16 << 20
+)
 
 // copiedHistory states that a group has what the blocks up to sequence contain of a shard. It saves a second copy.
 type copiedHistory struct{ groupAndShard, sequence uint64 }
@@ -36,6 +40,9 @@ func (s *State) requireHistoryCopy(request *enginepb.HandoverMessage) (failure s
 	state, target := s.Root.Handover, request.Move.Target
 	if s.GetGroupLimit(int(target)).RefusesShards {
 		return fmt.Sprintf("the disks of group %d are near their reserve", target)
+	}
+	if s.isTargetCongested(target) {
+		return fmt.Sprintf("group %d has not acknowledged %d bytes from group %d", target, s.Root.Streams[target].UnacknowledgedBytes, s.Group)
 	}
 	isMissing := func(shard uint32) bool { return !(*keyspace.ShardSet)(state.HistoryCopy.Shards).Contains(int(shard)) }
 	if state.HistoryCopy == nil || state.HistoryCopy.Target != target || slices.ContainsFunc(request.Move.Shards, isMissing) {
@@ -74,8 +81,12 @@ func (s *State) raiseCopiedSequence(group uint32, shard int, sequence uint64) {
 	}
 }
 
+func (s *State) isTargetCongested(target uint32) bool {
+	return int(target) < len(s.Root.Streams) && s.Root.Streams[target].UnacknowledgedBytes >= maxTargetOutboxBytes
+}
+
 func (s *State) expireHistoryCopy() {
-	if c := s.Root.Handover.GetHistoryCopy(); c != nil && s.GetMove() == nil && s.Root.Time >= c.ExpiryTime {
+	if c := s.Root.Handover.GetHistoryCopy(); c != nil && s.GetMove() == nil && (s.Root.Time >= c.ExpiryTime || s.isTargetCongested(c.Target)) {
 		s.endHistoryCopy()
 	}
 }
