@@ -144,7 +144,8 @@ func TestExecutableIsRefusedOnFullDisks(t *testing.T) {
 	h.requireNoError(err)
 	executable = append(executable, 0) // It gets another ID.
 	removeFiles := h.fillDisks()
-	if _, err = h.client.Deploy(h.ctx, executable); !strings.Contains(fmt.Sprint(err), "cannot store the executable: its disks have") {
+	_, err = h.client.Deploy(h.ctx, executable)
+	if !strings.Contains(fmt.Sprint(err), "cannot store the executable: its disks have") {
 		t.Fatalf("the result is %v, expected a refusal that names the disks", err)
 	}
 	removeFiles()

@@ -100,7 +100,8 @@ func TestWorkPassesForTheTransactionsThatHaveExhaustedTheSpace(t *testing.T) {
 func TestConcurrentMessagesShareTheSpaceOfTheirPriority(t *testing.T) {
 	meter, count := newFullMeter(0), 0
 	for checkClientMessage(meter, 60_000, messageUsage{hasMatchingWaiter: true, waiterPriority: engine.GetRecordPriority(60_000)}) == nil {
-		if count++; count*60_000 > fullStateBytes/8 {
+		count++
+		if count*60_000 > fullStateBytes/8 {
 			t.Fatalf("%d messages are admitted", count)
 		}
 	}
