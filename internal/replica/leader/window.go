@@ -39,7 +39,13 @@ func (d *dispatcher) beginWaitingWork() {
 	d.scheduler.Dispatch(d.stage.Now(), d.countActiveItems())
 }
 
-func (d *dispatcher) adaptWindow(entry *enginepb.Entry, chunkSlotCount int, commitDelay time.Duration) {
+// countEndedItems returns the items that entry has ended. chunkSlotCount covers its chunks.
+func countEndedItems(entry *enginepb.Entry, chunkSlotCount int) int {
+	return len(entry.Starts) + len(entry.Messages) + len(entry.Cancellations) + len(entry.Steps) +
+		len(entry.FetchReplies) + len(entry.Decisions) + len(entry.StartChecks) + chunkSlotCount
+}
+
+func (d *dispatcher) adaptWindow(itemCount int, commitDelay time.Duration) {
 	now, roundTrip := d.stage.Now(), time.Duration(0)
 	for i := range d.status.Members {
 		if member := &d.status.Members[i]; member.SkipReason == attestation.NotSkipped && !member.IsRoundTripUnknown {
@@ -47,17 +53,22 @@ func (d *dispatcher) adaptWindow(entry *enginepb.Entry, chunkSlotCount int, comm
 			roundTrip = max(roundTrip, d.roundTrips[i].AddSample(now, member.RoundTrip))
 		}
 	}
-	itemCount := len(entry.Starts) + len(entry.Messages) + len(entry.Cancellations) + len(entry.Steps) +
-		len(entry.FetchReplies) + len(entry.Decisions) + len(entry.StartChecks) + chunkSlotCount + d.steps.TakeEndedSlotCount()
+	itemCount += d.steps.TakeEndedSlotCount()
 	// A delay that includes the wait for Apply would grow with the window, and so enlarge it further.
 	d.scheduler.RecordEntry(now, itemCount, cmp.Or(d.proposals.GetReplicationDelay(), commitDelay), roundTrip)
 }
 
+// isBurst reports whether an entry has enabled steps for over 1/burstDivisor of the window, beyond one for each item that it
+// has ended. So an entry that is only large, as after a stall, is no burst.
+func isBurst(stepCount, itemCount, window int) bool {
+	return stepCount-itemCount > max(minBurstSize, window/burstDivisor)
+}
+
 // startWork passes all of work except the fetches to the components. The steps that a backlog of chunks enables are a
-// backlog too, and so refuse no start. So are those of an entry that fills over 1/burstDivisor of the window with them.
-func (d *dispatcher) startWork(work *stateview.Work, isChunkBacklog bool) {
+// backlog too, and so refuse no start. So are those of a burst.
+func (d *dispatcher) startWork(work *stateview.Work, itemCount int, isChunkBacklog bool) {
 	class := scheduler.ClassStep
-	if isChunkBacklog || len(work.Runnable) > max(minBurstSize, d.scheduler.GetWindow()/burstDivisor) {
+	if isChunkBacklog || isBurst(len(work.Runnable), itemCount, d.scheduler.GetWindow()) {
 		class = scheduler.ClassBacklog
 	}
 	d.admission.AddChildStarts(work.StartChecks, work.ScheduledStarts)

@@ -20,6 +20,8 @@ const (
 	directDivisor = 8
 	// An entry with chunks of a backlog occupies at least 1/backlogEntryDivisor of the window.
 	backlogEntryDivisor = 16
+	// A stream that was silent for maxQueueLag can deliver a backlog within resumptionPeriod.
+	resumptionPeriod = 250 * time.Millisecond
 
 	chunkMessagesTag = 2*wire.TagStride + wire.BytesTag
 )
@@ -28,6 +30,9 @@ const (
 // Beyond those, each group has a share of the window. It is large, because a lasting queue lowers the capacity; see
 // CongestionControl. A backlog would thus displace the group's clients, so it is background work unless those overload the
 // group anyway. A queued chunk is unacknowledged, so the sender's window bounds each queue.
+//
+// Only an interruption causes a backlog. The queue of a stream that was flowing belongs to the present clients of both
+// groups, so it would keep growing if it yielded to them (journal/stall-becomes-a-backlog.md).
 type Inbox struct {
 	proposals *proposals.Queue
 	scheduler *scheduler.Scheduler
@@ -52,7 +57,9 @@ type chunkQueue struct {
 	// overdraftCount is the number of proposed messages for which the scheduler has yet to grant slots.
 	overdraftCount int
 	// isBacklog is set from when more messages are queued or unapplied than the window has slots, until none is queued.
-	isBacklog bool
+	// It can begin only before resumptionEndTime. The stream counts as interrupted if no chunk arrives before silenceTime.
+	isBacklog                      bool
+	resumptionEndTime, silenceTime time.Duration
 }
 
 type queuedChunk struct {
@@ -89,8 +96,19 @@ func (b *Inbox) addChunk(chunk *enginepb.Chunk, now time.Duration) {
 	queue, messageCount := b.ensureQueue(int(chunk.Group)), countMessages(chunk)
 	queue.chunks.Push(queuedChunk{chunk, messageCount, now})
 	queue.messageCount += messageCount
-	queue.isBacklog = queue.isBacklog || queue.messageCount+queue.unappliedCount > b.scheduler.GetWindow()
+	if now >= queue.silenceTime {
+		queue.resumptionEndTime = max(queue.resumptionEndTime, now+resumptionPeriod)
+	}
+	queue.silenceTime = now + maxQueueLag
+	queue.isBacklog = queue.isBacklog || now < queue.resumptionEndTime && queue.messageCount+queue.unappliedCount > b.scheduler.GetWindow()
 	b.queuedCount++
+}
+
+// recordLag takes Manager.GetLag. The answers to an interrupted stream to group are a backlog too.
+func (b *Inbox) recordLag(group int, lag, now time.Duration) {
+	if lag >= maxQueueLag {
+		b.ensureQueue(group).resumptionEndTime = now + maxQueueLag
+	}
 }
 
 // ProposeChunks precedes each Dispatch. It proposes the chunks that need not wait, and asks for slots for the others.

@@ -64,6 +64,31 @@ func TestBacklogIsPacedFromItsFirstDispatch(t *testing.T) {
 	}
 }
 
+func TestOnlyAnInterruptedStreamHasABacklog(t *testing.T) {
+	const window, flowDuration = 128, 3 * time.Second
+	for name, test := range map[string]struct {
+		silence, lag time.Duration
+		isBacklog    bool
+	}{
+		"stall": {silence: maxQueueLag / 2, lag: maxQueueLag / 2}, "silence": {silence: maxQueueLag, isBacklog: true},
+		"answers": {silence: maxQueueLag / 2, lag: maxQueueLag, isBacklog: true},
+	} {
+		queue, slots := proposals.NewQueue(&leadertest.ManualLoop{}, time.Millisecond), scheduler.New(0, window)
+		inbox := NewInbox(queue, slots, func(*enginepb.Chunk) {})
+		for now := time.Duration(0); now <= flowDuration; now += flowDuration / 10 {
+			inbox.addChunk(&enginepb.Chunk{Group: 1}, now)
+		}
+		now := flowDuration + test.silence
+		inbox.recordLag(1, test.lag, now)
+		for range 10 * window {
+			inbox.addChunk(&enginepb.Chunk{Group: 1}, now)
+		}
+		if actual := inbox.queues[1].isBacklog; actual != test.isBacklog {
+			t.Errorf("%s: isBacklog is %t, expected %t", name, actual, test.isBacklog)
+		}
+	}
+}
+
 func TestQueueDelayRefusesOnlyStartsThatNameItsGroup(t *testing.T) {
 	address := keyspace.NewAddress(keyspace.Counter, "balances", "account")
 	owner := keyspace.GetOwner(address, 2)

@@ -209,6 +209,7 @@ func (m *Manager) HandleTick(now time.Duration) {
 		if s.lastAcknowledged >= s.markSequence {
 			s.markSequence, s.markTime = position.LastSent, now
 		}
+		m.Chunks.recordLag(group, now-s.markTime, now)
 		if s.lastReported < s.confirmed.LastHandled && now-s.reportTime >= acknowledgmentDelay {
 			m.sendFrame(group)
 		}
