@@ -1,7 +1,7 @@
 package consensus
 
 // A node that cannot use its data does not know whether the cause is its own disk, or a defect that all five nodes
-// share. It therefore halts with its files in place, and discards them only after a survey in which three peers,
+// share. It therefore halts with its files in place, and discards them only after a survey in which three voters,
 // one of them the leader, report a valid copy. Meanwhile it answers probes like a node with an empty disk, so it
 // delays no election that an empty disk would allow.
 
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/bits"
 	"path"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -46,7 +47,8 @@ type copySurvey struct {
 	nonce   uint64
 	endTick int
 	// validSlots has the bit 1<<slot for each peer with a valid copy, and leaderSlots for each established leader.
-	validSlots, leaderSlots uint8
+	// voterSlots has it for each peer that has applied its own promotion. A learner's copy may still be empty.
+	validSlots, leaderSlots, voterSlots uint8
 }
 
 func (s *copySurvey) hasValidMajority() bool {
@@ -54,7 +56,7 @@ func (s *copySurvey) hasValidMajority() bool {
 }
 
 func (s *copySurvey) allowsRebuild() bool {
-	return s.hasValidMajority() && s.validSlots&s.leaderSlots != 0
+	return bits.OnesCount8(s.validSlots&s.voterSlots) >= platform.Majority && s.validSlots&s.leaderSlots != 0
 }
 
 func describeHalt(cause error) string {
@@ -154,6 +156,10 @@ func (n *Node) receiveSurveyReply(slot int, reply *consensuspb.ProbeReply) {
 	r, slotBit := &n.rebuild, uint8(1)<<slot
 	r.survey.validSlots &^= slotBit
 	r.survey.leaderSlots &^= slotBit
+	r.survey.voterSlots &^= slotBit
+	if slices.Contains(reply.Membership.GetVoterIds(), reply.RaftId) {
+		r.survey.voterSlots |= slotBit
+	}
 	if reply.DiskState == diskCurrent && !reply.LacksValidState && reply.VerifiedSnapshotIndex >= r.requiredSnapshotIndex {
 		r.survey.validSlots |= slotBit
 	}

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
 )
 
 func TestCorruptReplicaKeepsItsDataUntilThreePeersServe(t *testing.T) {
@@ -29,6 +31,26 @@ func TestCorruptReplicaKeepsItsDataUntilThreePeersServe(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEmptyLearnerCountsAsNoValidCopy(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, smallSnapshotInterval)
+		followers := c.listFollowers()
+		learner, absent, damaged := followers[0], followers[1], followers[2]
+		c.compactPastFollower(learner)
+		c.dropMessages(func(message simulation.Message) bool { return message.Channel == platform.ChannelTransfer })
+		c.wipeDisks(learner)
+		c.startNodes(learner)
+		c.waitForRole(learner, RoleLearner)
+		c.crashNodes(absent, damaged)
+		c.flipByte(damaged, logDirectory+"/manifest", 20)
+		c.startNodes(damaged)
+		c.requireNever("the node discards its data", func() bool { return !c.hasFile(damaged, identityPath) || c.hasFile(damaged, damagedDirectory) })
+		c.dropMessages(nil)
+		c.startNodes(absent)
+		c.requireRecovery()
+	})
 }
 
 func TestDamagedReplicaKeepsVotingWhileTwoPeersAreDown(t *testing.T) {

@@ -308,7 +308,7 @@ var bugs = []bug{
 	{"discard-without-snapshots", "consensus/rebuild.go",
 		" && reply.VerifiedSnapshotIndex >= r.requiredSnapshotIndex", ""},
 	{"discard-needed-voter", "consensus/rebuild.go",
-		"s.hasValidMajority() && s.validSlots", "s.validSlots"},
+		"bits.OnesCount8(s.validSlots&s.voterSlots) >= platform.Majority && s.validSlots", "s.validSlots"},
 	{"install-without-history-sync", "replica/replica.go",
 		"{ r.history.Sync(done) }", "{ done(nil) }"},
 	{"install-during-replay", "consensus/snapshot_prepare.go",
