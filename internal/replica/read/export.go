@@ -127,7 +127,9 @@ func (s *Server) ReadExport(id uint64, timestamp int64, first datastore.ScanPosi
 		done(nil, s.newExportError(failure))
 		return
 	}
-	if limit := max(s.config.State.GetClock(), s.config.Loop.WallTime().Add(maxTimestampLead).UnixMicro()); timestamp > limit {
+	// The leader's clock may be slow, and the log's time old. The logical clock gets no lead, or each call could raise it further.
+	now := max(s.config.State.GetTime(), s.config.Loop.WallTime().UnixMicro())
+	if timestamp > max(s.config.State.GetClock(), now+maxTimestampLead.Microseconds()) {
 		done(nil, request.NewError(request.InvalidArgument, "timestamp: %d is over %v ahead of the clocks of group %d",
 			timestamp, maxTimestampLead, s.config.Self.Group))
 		return

@@ -38,11 +38,13 @@ type fakeGroup struct {
 	data   *datastore.Store
 	// prepareTimestamp is zero unless a transaction of homeGroup is prepared on the account.
 	clock, prepareTimestamp, watermark int64
+	logTime                            int64
 	hasLeader                          bool
 	probeCount                         int
 	isQuarantined                      bool
 }
 
+func (g *fakeGroup) GetTime() int64                 { return g.logTime }
 func (g *fakeGroup) GetClock() int64                { return g.clock }
 func (g *fakeGroup) GetValue(address []byte) []byte { return slices.Clone(g.data.Get(address)) }
 
@@ -389,6 +391,21 @@ func TestExportReturnsTheValuesAtItsTimestamp(t *testing.T) {
 	f.world.RunFor(time.Second)
 	if page == nil || engine.DecodeCounter(page.Changed[string(accounts[0])]) != 105 {
 		t.Errorf("the page is %+v and the error %v, expected the amount 105", page, f.err)
+	}
+}
+
+func TestExportAcceptsTheTimeOfItsGroupDespiteASlowClock(t *testing.T) {
+	for lead, isAccepted := range map[time.Duration]bool{time.Second: true, maxTimestampLead + time.Second: false} {
+		f := newFixture(t)
+		g := &f.groups[0]
+		g.logTime = f.loop.WallTime().Add(2 * maxTimestampLead).UnixMicro()
+		g.clock = g.logTime
+		g.server.OpenExport(1, keyspace.NewAddress(keyspace.Map, ""), func(int64, *request.Error) {})
+		g.server.ReadExport(1, g.logTime+lead.Microseconds(), datastore.ScanPosition{}, func(_ *ExportPage, err *request.Error) { f.err = err })
+		f.world.RunFor(time.Second)
+		if isRefused := f.err.GetCode() == request.InvalidArgument; isRefused == isAccepted {
+			t.Errorf("a timestamp %v after the log's time has the error %v", lead, f.err)
+		}
 	}
 }
 

@@ -33,6 +33,7 @@ const (
 
 // State is the applied state of a group. *engine.State implements it.
 type State interface {
+	GetTime() int64
 	GetClock() int64
 	GetShardMap() *keyspace.ShardMap
 	GetFrozenShards() *keyspace.ShardSet
