@@ -7,3 +7,6 @@
 **Fix.** The mock uses the node's parser and classification, and fails the test as it does for 429.
 
 **Test.** `TestRefusalWithRetryAfterReachesNoProgram`.
+
+A later test found two more differences. The mock ignored a reply's `charset`, byte order mark and invalid text, and now shares that code with the node (`TestServiceRepliesFollowTheRulesOfText`).
+`TryMigrate` reported a migration that the engine ignores during a payment (`TestMigrationWithoutAllowAbortWaitsForAReply`).

@@ -167,7 +167,8 @@ func (c *Cluster) answerFetch(fetch engine.Fetch) {
 		c.failOnTemporaryRefusal(fetch.Operation.Endpoint, status)
 	}
 	isAccepted := status == httpstatus.Accepted
-	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && (isAccepted || home.state.HoldsUnusableReply(fetch.Transaction, fetch.Operation)) {
+	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && choice.Detail == "" &&
+		(isAccepted || home.state.HoldsUnusableReply(fetch.Transaction, fetch.Operation)) {
 		choice.Detail = c.checkReply(home.state.NewReplyCheck(fetch.Transaction.Number, choice.Operation, status, choice.Value))
 		if isAccepted && choice.Detail != "" {
 			choice = &programpb.Choice{Operation: choice.Operation, Status: statusOutcomeUnknown, Detail: "no final reply: the status is 202, and " + choice.Detail}

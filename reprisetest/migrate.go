@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/program/readingcheck"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 // Migrate moves an open or held transaction to the version of the latest [Cluster.Deploy], by the rules of
@@ -44,6 +45,9 @@ func (x *Transaction) TryMigrate() error {
 			reason += fmt.Sprintf("\n\tthe transaction waits for %s\n\tbut the new version for %s", x.DescribeWait(), strings.Join(descriptions, ", and for "))
 		}
 		return fmt.Errorf("transaction %q does not replay on the latest version: %s", x.id, reason)
+	}
+	if x.home.state.AwaitsUncheckedReply(t, migration) {
+		return fmt.Errorf("transaction %q cannot migrate: %s", x.id, engine.UncheckedReplyReason)
 	}
 	status := readingcheck.Status{IsHeld: t.IsHeld(), IsRunnable: migration.NeedsStep}
 	readingcheck.Run(t.NewReplayTask(), result, c.adaptDeployment(x.deployment), c.adaptDeployment(target), status,

@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/replytext"
 	"github.com/gendry-freight/reprise/internal/format/retryafter"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -65,6 +66,12 @@ func convertResponse(chosen mockRequest, recorder *httptest.ResponseRecorder) *p
 		choice = convertFailure(&reprise.StatusError{StatusCode: status, Body: body})
 	case chosen.decodesReply && !chosen.IsFinalReply(status, headers):
 		return &programpb.Choice{Status: statusOutcomeUnknown, Detail: fmt.Sprint("no final reply: the status is ", status)}
+	case chosen.decodesReply && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK:
+		if text, err := replytext.DecodeText(body, headers.Get("Content-Type")); err != nil {
+			choice.Value, choice.Detail = []byte(replytext.UndecodableBody), err.Error()
+		} else {
+			choice.Value = replytext.MarkInexactText(text)
+		}
 	}
 	choice.Attributes = chosen.SelectHeaders(headers).ToAttributes()
 	return choice

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/reprisetest"
@@ -102,4 +103,33 @@ func TestRefusalWithRetryAfterReachesNoProgram(t *testing.T) {
 	}
 	requireFailure(t, func(t testing.TB) { startRefusedRequest(t, "5") }, "temporary refusal with the status 403")
 	startRefusedRequest(t, "malformed").RequireCommit(true)
+}
+
+func TestServiceRepliesFollowTheRulesOfText(t *testing.T) {
+	for _, reply := range []struct{ charset, body, expected string }{
+		{"utf-8", "\uFEFF\"Müller\"", "Müller"}, {"iso-8859-1", "\"M\xfcller\"", "Müller"},
+		{"utf-8", "\"M\xfcller\"", ""}, {"utf-8", `"\ud800"`, ""}, {"utf-8", "M\xfcller", ""},
+	} {
+		c := newCluster(t, fetchWith(apiWithJSON, 1))
+		reprisetest.MockService(c, "api", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "application/json; charset="+reply.charset)
+			fmt.Fprint(writer, reply.body)
+		}))
+		if transaction := c.Start("x", "p", nil); reply.expected != "" {
+			transaction.RequireCommit(reply.expected)
+		} else if !transaction.IsOpen() || len(transaction.ListUnresolvedRequests()) != 1 {
+			t.Errorf("the request with the reply %q is not held", reply.body)
+		}
+	}
+}
+
+func TestMigrationWithoutAllowAbortWaitsForAReply(t *testing.T) {
+	c := newCluster(t, func(tx *reprise.Tx, _ order) (string, error) {
+		tx.AllowAbort()
+		return apiWithJSON.Fetch(tx, 1)
+	})
+	reprisetest.MockService(c, "api", http.HandlerFunc(echoRequest)).Latency = time.Minute
+	transaction := c.Start("x", "p", nil)
+	c.Deploy(reprise.NewProgram("p", fetchWith(apiWithJSON, 1)))
+	requireText(t, transaction.TryMigrate(), "does not call AllowAbort")
 }

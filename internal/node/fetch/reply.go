@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/httprequest"
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/replytext"
 	"github.com/gendry-freight/reprise/internal/format/retryafter"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -71,7 +72,7 @@ func (e *endpoint) readResponse(call *inFlightRequest, response *http.Response, 
 	}
 	result.Body, result.Signature = body, decodeSignature(response.Header.Get(signing.SignatureHeader))
 	if !call.ignoresBody() {
-		result.Body, err = decodeText(body, response.Header.Get("Content-Type"))
+		result.Body, err = replytext.DecodeText(body, response.Header.Get("Content-Type"))
 	}
 	call.lacksLength = lacksLength(response)
 	call.mayBeTruncated = hasInvalidFraming ||
@@ -81,9 +82,9 @@ func (e *endpoint) readResponse(call *inFlightRequest, response *http.Response, 
 	}
 	if err != nil {
 		// No release of the SDK decodes this body, whereas each would replace the invalid characters of the original.
-		result.Body, result.Detail = []byte(undecodableBody), err.Error()
+		result.Body, result.Detail = []byte(replytext.UndecodableBody), err.Error()
 	} else if !call.ignoresBody() {
-		result.Body = markInexactText(result.Body)
+		result.Body = replytext.MarkInexactText(result.Body)
 	}
 	if result.Signature != nil && !bytes.Equal(result.Body, body) {
 		result.SignedBody = body

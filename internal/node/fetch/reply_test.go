@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/replytext"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -112,8 +113,8 @@ func TestBodyIsConvertedToUTF8ExactlyOrRefused(t *testing.T) {
 			{"Shift_JIS", "\"\x81\"", inexact + "\"\xff\""},
 			{"ISO-8859-1", name, inexact + "\"Spedition M\xffwe\""},
 			{"utf-8", `"\ud800"`, inexact + `"\ud800"`},
-			{"utf-8", "M\xf6we", undecodableBody},
-			{"Shift_JIS", `"ぁ\""`, undecodableBody},
+			{"utf-8", "M\xf6we", replytext.UndecodableBody},
+			{"Shift_JIS", `"ぁ\""`, replytext.UndecodableBody},
 		} {
 			header := "Content-Type: application/json; charset=" + test.charset + "\r\n"
 			result := fetchReply(t, settings, true, formatReply(200, header, test.body, test.body))

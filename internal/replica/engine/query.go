@@ -351,6 +351,9 @@ func (s *State) HasUnreadUnusableReply(t *Transaction, migration *enginepb.Migra
 	return s.home.HasUnreadUnusableReply(t, migration, result)
 }
 
+// UncheckedReplyReason explains State.AwaitsUncheckedReply.
+const UncheckedReplyReason = "the target does not call AllowAbort, and a request with effects is in flight; migrate again once it has ended"
+
 // AwaitsUncheckedReply is [home.State.AwaitsUncheckedReply].
 func (s *State) AwaitsUncheckedReply(t *Transaction, migration *enginepb.Migration) bool {
 	return s.home.AwaitsUncheckedReply(t, migration)

@@ -119,7 +119,7 @@ func (r Reader) CheckReplay(number uint64, target uint32, result *programpb.Task
 	t := r.state.FindTransaction(number)
 	migration, reason := t.CheckReplay(target, result)
 	if migration != nil && r.state.AwaitsUncheckedReply(t, migration) {
-		return nil, "the target does not call AllowAbort, and a request with effects is in flight; migrate again once it has ended"
+		return nil, engine.UncheckedReplyReason
 	}
 	if migration != nil && r.state.HasUnreadUnusableReply(t, migration, result) {
 		return nil, "the target does not call AllowAbort, and would get the lost or undecodable reply of a request with effects"
