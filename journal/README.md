@@ -665,3 +665,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A tunnel dropped the first bytes of a service](tunnel-drops-first-bytes.md)
 - [A mock's 4xx with `Retry-After` reached the program](mock-ignores-retry-after.md)
 - [Thousands of waits failed in an ordinary failover](waits-fail-in-a-failover.md)
+- [A short stall became a backlog of seconds](stall-becomes-a-backlog.md)
+- [An empty learner counted as a valid copy](learner-counted-as-a-copy.md)
+- [A leader's slow clock failed exports](export-with-a-slow-clock.md)
+- [Three sentences that seemed to promise less than the fourth release](weaker-sentences-of-the-guarantees.md)

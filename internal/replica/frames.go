@@ -43,6 +43,7 @@ func (r *Replica) ReportUnreachable(peer platform.NodeID, isRefused bool) {
 	r.consensus.ReportUnreachable(peer)
 	if isRefused {
 		r.config.Stages[platform.StageLog].PostTo(platform.StageScheduling, func() { r.scheduling.GetLedgerArchive().RecordRefusal(peer.Slot) })
+		r.config.Stages[platform.StageLog].PostTo(platform.StageState, func() { r.statuses.recordRefusal(peer.Slot) })
 	}
 }
 

@@ -34,6 +34,8 @@ type peerStatus struct {
 	status      *peerpb.Status
 	receiveTime time.Duration
 	roundTrip   roundTripEstimate
+	// hasRefused is set once the peer has refused a connection.
+	hasRefused bool
 	// isBehind is set if status was more than maxReadyLag entries behind this replica when it arrived.
 	isBehind bool
 	// isDelayed is set if status lacks an entry that this replica had applied at the previous status, as after a failure
@@ -63,6 +65,9 @@ func (s *peerStatuses) recordStatus(slot int, status *peerpb.Status, appliedInde
 	peer.isBehind = status.AppliedIndex != nil && *status.AppliedIndex+maxReadyLag < appliedIndex
 	return isNewProcess
 }
+
+// recordRefusal makes a peer count as down until its first status.
+func (s *peerStatuses) recordRefusal(slot int) { s.peers[slot].hasRefused = true }
 
 func (s *peerStatuses) getStatusAge(slot int) time.Duration {
 	return s.loop.Now() - s.peers[slot].receiveTime
@@ -129,7 +134,7 @@ func (s *peerStatuses) describeMember(slot int) attestation.Member {
 	switch {
 	case slot == s.self.Slot:
 		return attestation.Member{}
-	case peer.status == nil && s.loop.Now()-s.startTime <= statusTimeout:
+	case peer.status == nil && !peer.hasRefused && s.loop.Now()-s.startTime <= statusTimeout:
 		// The nearest peers can elect a restarted replica before the others have connected to it.
 		member.SkipReason = attestation.NotSkipped
 	case status == nil:

@@ -79,3 +79,19 @@ func TestRestartedLeaderAwaitsReplicasWhoseStatusHasNotArrived(t *testing.T) {
 		s.World.SetMessageFilter(nil)
 	})
 }
+
+func TestRestartedLeaderAwaitsNoReplicaThatRefusesConnections(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.waitForSettledLeader()
+		nodes := s.GetGroup(0)
+		stopNodes(nodes...)
+		restartNodes(nodes[1:]...)
+		s.World.RunFor(100 * time.Millisecond)
+		s.World.ReportUnreachable(nodes[0].ID)
+		s.runUntil("a node leads", func() bool { return s.FindLeader(0) != nil })
+		startTime := s.World.Now()
+		s.commitTransactions(0, 1)
+		s.require(s.World.Now()-startTime < 400*time.Millisecond, "the first commit has taken %v, expected less than 400ms", s.World.Now()-startTime)
+		restartNodes(nodes[0])
+	})
+}
