@@ -10,6 +10,6 @@ there, stages it, and repeats the check once a majority stores it. It logs the c
 of the lists was rejected, because it would not repair earlier removals.
 
 **Cost:** the parent stays prepared during the copy, which takes 5 s longer for each node of its group that is down. The race in the lists remains, and now costs
-a copy. A pause between the parent's last step and the copy misses the child's group; `deployment list` then shows `partial`.
+a copy. A pause [missed the child's group](paused-fallback-ran.md).
 
 **Tests:** `TestRollbackAbortsNoParent`, `TestChainOfChildrenKeepsItsDeployment`.

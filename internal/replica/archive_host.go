@@ -201,6 +201,11 @@ func (h *archiveHost) getLatestPoint() *archive.Point {
 	return h.archiver.GetLatestPoint()
 }
 
+// isArchived implements leader.Config.IsArchived.
+func (h *archiveHost) isArchived(logTime int64) bool {
+	return h.url == "" || h.archiver != nil && h.archiver.GetCutTime() > logTime
+}
+
 // keepUntilDetached returns the configuration that a leader may log instead of agreed. A restore must not take an archive for
 // complete that the group has stopped using. With another witness the log continues, and each segment has its URL.
 func (h *archiveHost) keepUntilDetached(agreed *enginepb.Configuration) *enginepb.Configuration {

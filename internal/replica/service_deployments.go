@@ -236,6 +236,9 @@ func (s *DeploymentService) RemoveDeployment(
 		switch {
 		case removal == leader.RemovalInterrupted:
 			done(nil, s.leadership.newLostLeaderError("changed a deployment"))
+		case removal == leader.RemovalUnarchived:
+			done(nil, request.NewError(request.FailedPrecondition,
+				"the archive of group %d may lack the executable of deployment %.6x; repeat the call once it has caught up", s.self.Group, deployment.Digest))
 		case s.machine.state.GetDeployment(deployment.Number) != nil:
 			done(nil, busyErr)
 		default:

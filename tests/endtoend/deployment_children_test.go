@@ -47,8 +47,8 @@ func TestRollbackAbortsNoParent(t *testing.T) {
 	h.requireOutcome("invalid", abortcode.InvalidArgument)
 
 	// A group that stores a paused deployment again pauses it too.
-	h.removeFromChildGroup(second.id)
 	h.requireCommand(true, "Paused", "deployment", "pause", second.id)
+	h.removeFromChildGroup(second.id)
 	h.requireCommand(true, "Would migrate", "deploy", second.path, "--migrate", "--dry-run")
 	h.requireDeployment(second, "paused, 2 open, 0 held")
 	h.requireCommand(true, "Resumed", "deployment", "resume", second.id)

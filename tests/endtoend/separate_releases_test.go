@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
@@ -110,5 +111,29 @@ func TestRollbackOfAChildAbortsNoMigratedParent(t *testing.T) {
 	h.requireCommand(true, rejecting.id, "deployment", "rollback", rejecting.id)
 	h.requireNoError(h.sendApproval(id, ""))
 	h.requireOutcome(id, "")
+	h.requireVersion("invoice-"+id, "1")
+}
+
+func TestChildWaitsOnAPausedFallbackThatItsGroupHadRemoved(t *testing.T) {
+	t.Parallel()
+	complete := buildVersion(t, "1")
+	accepting, rejecting := selectProgram(t, complete, "invoice"), selectProgram(t, buildVersion(t, "2"), "invoice")
+	c := startProgramCluster(t, selectProgram(t, complete, "parent").path, localcluster.Config{GroupCount: 2})
+	h := &harness{T: t, ctx: c.ctx, cluster: c.nodes, client: c.client}
+	h.requireCommand(true, accepting.id, "deploy", accepting.path)
+	id := findParentID("parent", 1)
+	h.startTransaction(id, "parent", "")
+	h.requireCommand(true, rejecting.id, "deploy", rejecting.path)
+	h.removeFromChildGroup(accepting.id)
+	h.requireCommand(true, "Paused", "deployment", "pause", accepting.id)
+
+	h.requireNoError(h.sendApproval(id, ""))
+	h.requireOutcome(id, "")
+	h.waitUntil("the child has started", func() bool {
+		transactions, err := h.client.Lookup(h.ctx, "invoice-"+id)
+		return err == nil && transactions[0].Status != client.StatusNotFound
+	})
+	h.requireDeployment(accepting, "paused, 1 open, 0 held")
+	h.requireCommand(true, "Resumed", "deployment", "resume", accepting.id)
 	h.requireVersion("invoice-"+id, "1")
 }

@@ -23,6 +23,7 @@ type Removal uint8
 const (
 	RemovalInterrupted Removal = iota // The term has ended.
 	RemovalRefused                    // Work that was admitted for the deployment is in flight.
+	RemovalUnarchived                 // The archive may lack the executable, which a restore of an earlier time needs.
 	RemovalApplied                    // The command is applied, and may have been void.
 )
 
@@ -39,6 +40,10 @@ func (d *dispatcher) proposeDeploymentChange(change *enginepb.DeploymentChange, 
 // RemoveDeployment proposes the removal of an unused deployment. Only an activation can give it new work, and that
 // voids the removal through its revision.
 func (l *Leader) RemoveDeployment(deployment *enginepb.Deployment, done func(Removal)) {
+	if deployment.Activation != 0 && !l.config.IsArchived(deployment.ActivationTime) {
+		done(RemovalUnarchived)
+		return
+	}
 	number := deployment.Number
 	if l.config.Tasks.HasTasks(number) {
 		done(RemovalRefused)

@@ -59,6 +59,8 @@ type Config struct {
 	ListUnusedDeployments func(done func(ids []string))
 	// EnsureDeployment reports whether this group stores a deployment, and otherwise copies it from sourceGroup.
 	EnsureDeployment func(digest []byte, sourceGroup int) bool
+	// IsArchived reports whether the group has no archive, or the archive has its log beyond logTime.
+	IsArchived func(logTime int64) bool
 }
 
 // DispatcherConfig holds the dependencies that are constant, or confined to the scheduling stage.

@@ -99,16 +99,19 @@ func (r *Router) copyDeployment(ctx context.Context, status *reprisev1.Deploymen
 		if slices.ContainsFunc(status.Groups, func(stored *reprisev1.GroupDeploymentStatus) bool { return int(stored.Group) == group }) {
 			return nil
 		}
-		request := &reprisev1.ChangeDeploymentRequest{
-			Id: status.Id, Action: deploy.RollBack, Group: new(uint32(group)), SourceGroup: new(status.Groups[0].Group),
-		}
-		_, err := r.ChangeDeployment(ctx, request)
-		if err != nil {
+		if err := r.copyToGroup(ctx, status.Id, int(status.Groups[0].Group), group); err != nil {
 			return reprisev1.NewError(rpc.FailedPrecondition, "nothing was activated, because group %d has not copied deployment %.12s; "+
 				"repeat the call, or deploy its executable again: %v", group, status.Id, err)
 		}
 		return nil
 	})...)
+}
+
+func (r *Router) copyToGroup(ctx context.Context, id string, sourceGroup, group int) error {
+	_, err := r.ChangeDeployment(ctx, &reprisev1.ChangeDeploymentRequest{
+		Id: id, Action: deploy.RollBack, Group: new(uint32(group)), SourceGroup: new(uint32(sourceGroup)),
+	})
+	return err
 }
 
 // ChangeDeployment performs request in all groups, or in request.Group if it is set. The error is
@@ -139,15 +142,22 @@ func (r *Router) ChangeDeployment(ctx context.Context, request *reprisev1.Change
 
 // changeInAllGroups returns its results by group. During a resize, a group can appear or copy the deployment after its turn, and
 // take over the earlier state of another. So the groups without a result are asked again, until a round changes none.
+// A pause first copies the deployment to those groups, because their own copy for a child's fallback would not be paused.
 func (r *Router) changeInAllGroups(ctx context.Context, id string, action reprisev1.DeploymentAction) (
 	deployments []*reprisev1.Deployment, failures []error,
 ) {
 	for shardMap := r.RefreshShardMap(ctx); ; {
 		var hasChanged atomic.Bool
 		deployments = append(deployments, make([]*reprisev1.Deployment, shardMap.GetGroupCount()-len(deployments))...)
+		sourceGroup := slices.IndexFunc(deployments, func(deployment *reprisev1.Deployment) bool { return deployment != nil })
 		failures = CallAllGroups(shardMap, func(group int) error {
 			if deployments[group] != nil {
 				return nil
+			}
+			if action == deploy.Pause && sourceGroup >= 0 {
+				if err := r.copyToGroup(ctx, id, sourceGroup, group); err != nil {
+					return err
+				}
 			}
 			deployment, err := r.ChangeDeployment(ctx, &reprisev1.ChangeDeploymentRequest{Id: id, Action: action, Group: new(uint32(group))})
 			if err == nil {
@@ -162,7 +172,7 @@ func (r *Router) changeInAllGroups(ctx context.Context, id string, action repris
 			return deployments, failures
 		}
 		shardMap = r.RefreshShardMap(ctx)
-		if shardMap.IsInitial() {
+		if shardMap.IsInitial() && action != deploy.Pause {
 			return deployments, failures
 		}
 	}

@@ -1,0 +1,15 @@
+# Children paid on a paused deployment
+
+**Found by** an independent test, by a model, in plain use.
+
+**How it showed.** A parent was open, and an old release was the fallback of its children. Their group had removed that release, because only the parent's group keeps it.
+`deployment pause` succeeded. When the parent committed, 3 of 10 children ran on the paused release and paid.
+
+**Cause.** A pause ignored the groups without the deployment, and such a group copies a fallback without its pause.
+
+**Fix.** A pause copies the deployment to those groups, and pauses it there. No group removes a paused deployment by itself, so none copies it later.
+Copying the flag with the executable was rejected: a `resume` during the copy would miss that group.
+
+**Cost.** The pause of an old release transfers its executable to the groups that lack it. The other groups are paused first.
+
+**Test.** `TestChildWaitsOnAPausedFallbackThatItsGroupHadRemoved`. `TestRollbackAbortsNoParent` now removes its deployment after the pause instead of before, so that it still has a group without it.
