@@ -133,7 +133,27 @@ func TestChildWaitsOnAPausedFallbackThatItsGroupHadRemoved(t *testing.T) {
 		transactions, err := h.client.Lookup(h.ctx, "invoice-"+id)
 		return err == nil && transactions[0].Status != client.StatusNotFound
 	})
+	// The reservation of the child's ID counts as a second open transaction until the parent's outcome releases it.
+	h.waitUntil("no reservation is counted", func() bool {
+		deployments, err := h.client.ListDeployments(h.ctx)
+		status, _ := deploy.FindByPrefix(deployments, accepting.id)
+		return err == nil && status.GetOpenTransactionCount() <= 1
+	})
 	h.requireDeployment(accepting, "paused, 1 open, 0 held")
 	h.requireCommand(true, "Resumed", "deployment", "resume", accepting.id)
 	h.requireVersion("invoice-"+id, "1")
+}
+
+func TestParentDoesNotWaitForARemovedFallback(t *testing.T) {
+	t.Parallel()
+	first, second := buildVersion(t, "1"), buildVersion(t, "2")
+	h, _ := startVersionedCluster(t, first)
+	id := findParentID("parent", 1)
+	h.startTransaction(id, "parent", "-invalid")
+	h.requireCommand(true, "Migrated: 1", "deploy", "--migrate", second.path)
+	h.requireCommand(true, "Removed", "deployment", "remove", first.id)
+	// Without the child's program in its own executable, the parent falls back on the release of its start again.
+	h.requireCommand(true, "Migrated: 1", "deploy", "--migrate", selectProgram(t, second, "parent").path)
+	h.requireNoError(h.sendApproval(id, ""))
+	h.requireOutcome(id, abortcode.InvalidArgument)
 }

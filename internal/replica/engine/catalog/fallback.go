@@ -31,11 +31,11 @@ func (s *State) HasOtherActivation(deployment *enginepb.Deployment, minSequence 
 }
 
 // SelectFallbacks returns distinct digests for a child of t. sequences has those of its start and its migrations, and the
-// result begins with the last.
+// result begins with the last. It omits removed deployments, because the child's group would wait for their copy.
 func (s *State) SelectFallbacks(t *enginepb.Transaction, sequences []uint64, childProgram string) (digests [][]byte) {
 	for _, sequence := range slices.Backward(sequences) {
 		digest := selectFallback(s.GetDeployment(t.Deployment), t.Program, childProgram, s.findEarlierRoute(childProgram, sequence))
-		if digest != nil && !slices.ContainsFunc(digests, func(other []byte) bool { return bytes.Equal(other, digest) }) {
+		if s.FindDeployment(digest) != 0 && !slices.ContainsFunc(digests, func(other []byte) bool { return bytes.Equal(other, digest) }) {
 			digests = append(digests, digest)
 		}
 	}
