@@ -49,13 +49,15 @@ nginx:
 
 # The number of packages that run clusters at the same time.
 CLUSTER_TEST_JOBS := $(shell test "$$(nproc)" -ge 16 && echo 3 || echo 1)
+# The limit for one package.
+TEST_TIMEOUT := $(shell test "$$(nproc)" -ge 16 && echo 30m || echo 3h)
 
 # Tests that start clusters run after the others. Those with an open-loop load have the machine to themselves.
 # The two longest packages start first. No result is cached, because Go does not know the sources of the nodes that tests build.
 test: nginx postgres seaweedfs
-	$(GO) test $$($(GO) list ./... | grep -v -e /tests/ -e /cmd/freight)
-	$(GO) test -count 1 -p $(CLUSTER_TEST_JOBS) -timeout 30m ./tests/endtoend ./tests/manual $$($(GO) list ./tests/... | grep -v '/promisecheck$$')
-	$(GO) test -count 1 -p 1 -timeout 30m ./cmd/freight ./tests/promisecheck
+	$(GO) test -timeout $(TEST_TIMEOUT) $$($(GO) list ./... | grep -v -e /tests/ -e /cmd/freight)
+	$(GO) test -count 1 -p $(CLUSTER_TEST_JOBS) -timeout $(TEST_TIMEOUT) ./tests/endtoend ./tests/manual $$($(GO) list ./tests/... | grep -v '/promisecheck$$')
+	$(GO) test -count 1 -p 1 -timeout $(TEST_TIMEOUT) ./cmd/freight ./tests/promisecheck
 	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
 
 # The packages whose code or tests run several goroutines.
