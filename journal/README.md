@@ -661,6 +661,8 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A failed target of a resize filled the memory of its source](failed-target-fills-the-outbox.md)
 - [The Go client paused before it followed a leader hint](pause-before-following-a-hint.md)
 - [A parent waited forever for a removed fallback](removed-fallback-hung-a-parent.md)
+- [A move aborted a parent whose new group had forgotten its fallback](moved-parent-lost-its-fallback.md)
+- [A delayed attempt of a deployment undid a rollback](delayed-activation-undid-a-rollback.md)
 - [Children paid on a paused deployment](paused-fallback-ran.md)
 - [The archive lacked the executable of a removed deployment](archive-lacked-removed-executable.md)
 - [A commit's timestamp was below its end time](timestamp-below-end-time.md)

@@ -12,4 +12,4 @@ The first version answered `unavailable`, whose retries ended with another node'
 
 **Cost.** `deployment remove` is also refused just after an activation or a change of leader, until the next upload.
 
-**Test.** `TestDeploymentIsRemovedOnlyAfterTheArchiveHasItsExecutable`.
+**Test.** `TestDeploymentIsRemovedOnlyAfterTheArchiveHasItsExecutable`. Its outage was first an empty directory. In one of ten runs under load the cluster continued its log there, which is another bug.

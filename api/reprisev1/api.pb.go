@@ -2672,9 +2672,11 @@ func (x *StageDeploymentRequest) GetExecutable() []byte {
 }
 
 type ActivateDeploymentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// As in ChangeDeploymentRequest.
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2721,6 +2723,13 @@ func (x *ActivateDeploymentRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *ActivateDeploymentRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type Deployment struct {
@@ -3076,6 +3085,8 @@ type GroupDeploymentStatus struct {
 	FirstActivationTimeMicros int64 `protobuf:"varint,10,opt,name=first_activation_time_micros,json=firstActivationTimeMicros,proto3" json:"first_activation_time_micros,omitempty"`
 	// A child of an open transaction of the group may start on the deployment, if the newest one rejects it.
 	MayBeFallback bool `protobuf:"varint,11,opt,name=may_be_fallback,json=mayBeFallback,proto3" json:"may_be_fallback,omitempty"`
+	// Grows with each change of the deployment in the group. Zero from a leader of an earlier release.
+	Revision      uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3187,6 +3198,13 @@ func (x *GroupDeploymentStatus) GetMayBeFallback() bool {
 	return false
 }
 
+func (x *GroupDeploymentStatus) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type ChangeDeploymentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An ID or a unique prefix. ROLL_BACK without an ID selects the previous deployment.
@@ -3198,8 +3216,10 @@ type ChangeDeploymentRequest struct {
 	SourceGroup *uint32 `protobuf:"varint,4,opt,name=source_group,json=sourceGroup,proto3,oneof" json:"source_group,omitempty"`
 	// Lets ROLL_BACK succeed although a deployment would then run that drops a field of a map. A change of one group does not check that.
 	AllowFieldLoss bool `protobuf:"varint,5,opt,name=allow_field_loss,json=allowFieldLoss,proto3" json:"allow_field_loss,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With group: the change gets CONFLICT unless the deployment still has this revision. If it is zero, the node that gets the request reads it.
+	Revision      uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeDeploymentRequest) Reset() {
@@ -3265,6 +3285,13 @@ func (x *ChangeDeploymentRequest) GetAllowFieldLoss() bool {
 		return x.AllowFieldLoss
 	}
 	return false
+}
+
+func (x *ChangeDeploymentRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type MigrateTransactionsRequest struct {
@@ -3903,10 +3930,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x02 \x01(\fR\n" +
-	"executable\"A\n" +
+	"executable\"]\n" +
 	"\x19ActivateDeploymentRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"8\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"8\n" +
 	"\n" +
 	"Deployment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
@@ -3934,7 +3962,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x16held_transaction_count\x18\x06 \x01(\x04R\x14heldTransactionCount\x129\n" +
 	"\x06groups\x18\a \x03(\v2!.reprise.v1.GroupDeploymentStatusR\x06groups\x126\n" +
 	"\vmap_schemas\x18\x14 \x03(\v2\x15.reprise.v1.MapSchemaR\n" +
-	"mapSchemas\"\xda\x03\n" +
+	"mapSchemas\"\xf6\x03\n" +
 	"\x15GroupDeploymentStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x124\n" +
@@ -3947,13 +3975,15 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x10first_activation\x18\t \x01(\x04R\x0ffirstActivation\x12?\n" +
 	"\x1cfirst_activation_time_micros\x18\n" +
 	" \x01(\x03R\x19firstActivationTimeMicros\x12&\n" +
-	"\x0fmay_be_fallback\x18\v \x01(\bR\rmayBeFallback\"\xe7\x01\n" +
+	"\x0fmay_be_fallback\x18\v \x01(\bR\rmayBeFallback\x12\x1a\n" +
+	"\brevision\x18\f \x01(\x04R\brevision\"\x83\x02\n" +
 	"\x17ChangeDeploymentRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1c.reprise.v1.DeploymentActionR\x06action\x12\x19\n" +
 	"\x05group\x18\x03 \x01(\rH\x00R\x05group\x88\x01\x01\x12&\n" +
 	"\fsource_group\x18\x04 \x01(\rH\x01R\vsourceGroup\x88\x01\x01\x12(\n" +
-	"\x10allow_field_loss\x18\x05 \x01(\bR\x0eallowFieldLossB\b\n" +
+	"\x10allow_field_loss\x18\x05 \x01(\bR\x0eallowFieldLoss\x12\x1a\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevisionB\b\n" +
 	"\x06_groupB\x0f\n" +
 	"\r_source_group\"\x9c\x01\n" +
 	"\x1aMigrateTransactionsRequest\x12\x14\n" +

@@ -49,6 +49,6 @@ func (b backend) StageDeployment(ctx context.Context, executable []byte) (*repri
 	return callHandler(ctx, b.node, outcomeUnknown, replicaapi.StageDeployment, executable)
 }
 
-func (b backend) ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error) {
-	return callHandler(ctx, b.node, outcomeUnknown, replicaapi.ActivateDeployment, id)
+func (b backend) ActivateDeployment(ctx context.Context, request *reprisev1.ActivateDeploymentRequest) (*reprisev1.Deployment, error) {
+	return callHandler(ctx, b.node, outcomeUnknown, replicaapi.ActivateDeployment, request)
 }

@@ -55,7 +55,7 @@ type DeploymentStatus struct {
 	Deployment
 	Group                                            int
 	Number                                           uint32
-	FirstActivation                                  uint64
+	FirstActivation, Revision                        uint64
 	IsPaused                                         bool
 	ActivationTime, FirstActivationTime              int64
 	OpenTransactionCount, HeldTransactionCount       uint64
@@ -80,6 +80,14 @@ func (s *DeploymentService) findDeployment(id string) (*enginepb.Deployment, *re
 		return deployment, nil
 	}
 	return nil, s.newNotFoundError(id)
+}
+
+// CheckRevision returns request.Conflict if the deployment has changed since it had revision. Zero matches any.
+func (s *DeploymentService) CheckRevision(id string, revision uint64) *request.Error {
+	if deployment, err := s.findDeployment(id); err == nil && revision != 0 && revision != deployment.Revision {
+		return request.NewError(request.Conflict, "revision: deployment %.12s has the revision %d, not %d", id, deployment.Revision, revision)
+	}
+	return nil
 }
 
 func (s *DeploymentService) newNotFoundError(id string) *request.Error {
@@ -114,7 +122,7 @@ func (s *DeploymentService) describeDeployment(deployment *enginepb.Deployment) 
 	status := &DeploymentStatus{
 		Deployment: *identifyDeployment(deployment), Group: s.self.Group, Number: deployment.Number,
 		IsPaused: deployment.Paused, ActivationTime: deployment.ActivationTime, FirstActivationTime: deployment.FirstActivationTime,
-		FirstActivation:      deployment.FirstActivation,
+		FirstActivation: deployment.FirstActivation, Revision: deployment.Revision,
 		OpenTransactionCount: deployment.OpenTransactionCount, HeldTransactionCount: deployment.HeldTransactionCount,
 	}
 	status.MapSchemas, status.MapFields = deployment.Manifest.MapSchemas, s.machine.state.GetMapFields()

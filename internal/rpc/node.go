@@ -92,9 +92,9 @@ func (n *Node) StageDeployment(ctx context.Context, executable []byte) (*reprise
 	return n.admin.StageDeployment(ctx, &reprisev1.StageDeploymentRequest{Group: n.group, Executable: executable})
 }
 
-// ActivateDeployment activates a staged deployment in the node's group.
-func (n *Node) ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error) {
-	return n.admin.ActivateDeployment(ctx, &reprisev1.ActivateDeploymentRequest{Group: n.group, Id: id})
+// ActivateDeployment activates a staged deployment in request.Group.
+func (n *Node) ActivateDeployment(ctx context.Context, request *reprisev1.ActivateDeploymentRequest) (*reprisev1.Deployment, error) {
+	return n.admin.ActivateDeployment(ctx, request)
 }
 
 // GetNodeStatus returns the node's state.

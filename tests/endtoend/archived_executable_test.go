@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -14,8 +15,7 @@ func TestDeploymentIsRemovedOnlyAfterTheArchiveHasItsExecutable(t *testing.T) {
 	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + mountPoint})
 	d.payJob("first")
 
-	mountDirectory(t, mountPoint, t.TempDir())
-	d.waitForLostLog(1)
+	mountDirectory(t, mountPoint, os.DevNull)
 	complete := buildVersion(t, "1")
 	removed, remaining := selectProgram(t, complete, "0invoice"), selectProgram(t, complete, "1invoice")
 	d.requireCommand(true, removed.id, "deploy", removed.path)

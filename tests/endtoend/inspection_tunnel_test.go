@@ -21,7 +21,11 @@ import (
 )
 
 // connectThroughTunnel returns a client of a proxy for one node. No address of its topology accepts connections.
-func (h inspectionHarness) connectThroughTunnel() *client.Client {
+func (h *harness) connectThroughTunnel() *client.Client {
+	return h.connectThroughWrappedTunnel(func(proxy http.Handler) http.Handler { return proxy })
+}
+
+func (h *harness) connectThroughWrappedTunnel(wrapProxy func(http.Handler) http.Handler) *client.Client {
 	target, err := url.Parse(h.cluster.GetBaseURL(platform.NodeID{Slot: 2}))
 	h.requireNoError(err)
 	topology, err := reprisev1connect.NewRepriseServiceClient(http.DefaultClient, target.String()).GetTopology(h.ctx, &reprisev1.GetTopologyRequest{})
@@ -33,7 +37,7 @@ func (h inspectionHarness) connectThroughTunnel() *client.Client {
 	}
 	const topologyPath = reprisev1connect.RepriseServiceGetTopologyProcedure
 	mux := http.NewServeMux()
-	mux.Handle("/", httputil.NewSingleHostReverseProxy(target))
+	mux.Handle("/", wrapProxy(httputil.NewSingleHostReverseProxy(target)))
 	mux.Handle(topologyPath, connect.NewUnaryHandlerSimple(topologyPath,
 		func(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
 			return topology, nil

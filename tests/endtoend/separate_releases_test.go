@@ -10,6 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
@@ -156,4 +157,24 @@ func TestParentDoesNotWaitForARemovedFallback(t *testing.T) {
 	h.requireCommand(true, "Migrated: 1", "deploy", "--migrate", selectProgram(t, second, "parent").path)
 	h.requireNoError(h.sendApproval(id, ""))
 	h.requireOutcome(id, abortcode.InvalidArgument)
+}
+
+func TestParentKeepsAFallbackThatItsNewGroupHadRemoved(t *testing.T) {
+	t.Parallel()
+	complete := buildVersion(t, "1")
+	accepting, rejecting := selectProgram(t, complete, "invoice"), selectProgram(t, buildVersion(t, "2"), "invoice")
+	c := startProgramCluster(t, selectProgram(t, complete, "parent").path, localcluster.Config{GroupCount: 2})
+	h := &harness{T: t, ctx: c.ctx, cluster: c.nodes, client: c.client}
+	h.requireCommand(true, accepting.id, "deploy", accepting.path)
+	id := findParentID("parent", 1)
+	h.startTransaction(id, "parent", "")
+	h.requireCommand(true, rejecting.id, "deploy", rejecting.path)
+	h.removeFromChildGroup(accepting.id)
+	h.runClusterCommand(true, "", "move", fmt.Sprint(keyspace.GetTransactionShard(id)), "1")
+
+	h.requireNoError(h.sendApproval(id, ""))
+	if group := h.requireOutcome(id, "").Group; group != 1 {
+		t.Errorf("the parent has ended in group %d, expected 1", group)
+	}
+	h.requireVersion("invoice-"+id, "1")
 }

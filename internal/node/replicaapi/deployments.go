@@ -15,8 +15,8 @@ func StageDeployment(r *replica.Replica, executable []byte, done Callback[*repri
 }
 
 // ActivateDeployment is the Handler of ActivateDeployment.
-func ActivateDeployment(r *replica.Replica, id string, done Callback[*reprisev1.Deployment]) {
-	r.Deployments.ActivateDeployment(id, convertAnswer(done, convertDeployment))
+func ActivateDeployment(r *replica.Replica, activation *reprisev1.ActivateDeploymentRequest, done Callback[*reprisev1.Deployment]) {
+	ChangeDeployment(r, &reprisev1.ChangeDeploymentRequest{Id: activation.Id, Action: deploy.RollBack, Revision: activation.Revision}, done)
 }
 
 // ChangeDeployment is the Handler of ChangeDeployment in one group.
@@ -24,6 +24,10 @@ func ChangeDeployment(
 	r *replica.Replica, change *reprisev1.ChangeDeploymentRequest, done Callback[*reprisev1.Deployment],
 ) {
 	answer := convertAnswer(done, convertDeployment)
+	if err := r.Deployments.CheckRevision(change.Id, change.Revision); err != nil {
+		answer(nil, err)
+		return
+	}
 	switch change.Action {
 	case deploy.RollBack:
 		if change.SourceGroup != nil {
@@ -77,7 +81,7 @@ func convertDeploymentStatus(status *replica.DeploymentStatus) *reprisev1.Deploy
 		Id: status.ID, Programs: status.Programs, ActivationTimeMicros: status.ActivationTime,
 		MapSchemas: deploy.ConvertMapSchemas(status.MapSchemas),
 		Groups: []*reprisev1.GroupDeploymentStatus{{
-			Group: uint32(status.Group), Number: status.Number, MissingEndpoints: status.MissingEndpoints,
+			Group: uint32(status.Group), Number: status.Number, Revision: status.Revision, MissingEndpoints: status.MissingEndpoints,
 			OpenTransactionCount: status.OpenTransactionCount, HeldTransactionCount: status.HeldTransactionCount,
 			RoutedPrograms: status.RoutedPrograms, RoutedChannels: status.RoutedChannels, MayBeFallback: status.MayBeFallback,
 			FirstActivation: status.FirstActivation, FirstActivationTimeMicros: status.FirstActivationTime,

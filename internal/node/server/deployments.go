@@ -32,7 +32,7 @@ func (s *service) ActivateDeployment(
 	if err := cmp.Or(s.checkGroup(request.Group), validation.CheckDeploymentID(request.Id)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return EncodeResult(s.selectRouter(ctx).ActivateDeployment(ctx, int(request.Group), request.Id))
+	return EncodeResult(s.selectRouter(ctx).ActivateDeployment(ctx, request))
 }
 
 func (s *service) ListDeployments(

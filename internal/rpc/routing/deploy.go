@@ -31,9 +31,12 @@ func (r *Router) StageDeployment(ctx context.Context, group int, executable []by
 }
 
 // ActivateDeployment activates a staged deployment in one group.
-func (r *Router) ActivateDeployment(ctx context.Context, group int, id string) (*reprisev1.Deployment, error) {
+func (r *Router) ActivateDeployment(ctx context.Context, request *reprisev1.ActivateDeploymentRequest) (*reprisev1.Deployment, error) {
+	group, id := int(request.Group), request.Id
 	deployment, mayHaveApplied, err := runCallWithEffects(ctx, r, group, activateTimeout, func(ctx context.Context, node Node) (*reprisev1.Deployment, error) {
-		return node.ActivateDeployment(ctx, id)
+		return changeAtRevision(ctx, node, group, id, request.Revision, func(revision uint64) (*reprisev1.Deployment, error) {
+			return node.ActivateDeployment(ctx, &reprisev1.ActivateDeploymentRequest{Group: request.Group, Id: id, Revision: revision})
+		})
 	})
 	if err != nil && mayHaveApplied {
 		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "deployment %s may be active in group %d: %v", id, group, err)
@@ -100,7 +103,7 @@ func (r *Router) deployInGroups(ctx context.Context, shardMap *keyspace.ShardMap
 		return nil, err
 	}
 	failures := CallAllGroups(shardMap, func(group int) (err error) {
-		deployments[group], err = r.ActivateDeployment(ctx, group, id)
+		deployments[group], err = r.ActivateDeployment(ctx, &reprisev1.ActivateDeploymentRequest{Group: uint32(group), Id: id})
 		return err
 	})
 	failedGroup := slices.IndexFunc(failures, func(err error) bool { return err != nil })

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
@@ -25,6 +27,29 @@ func runChange[Response any](ctx context.Context, r *Router, group int, timeout 
 		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "the request may have taken effect in group %d: %v", group, err)
 	}
 	return response, err
+}
+
+// changeAtRevision calls change with revision, or if that is zero with the present one of the deployment id. A successful
+// retry raises the revision, so an attempt that the network has delayed cannot undo a later command.
+func changeAtRevision(
+	ctx context.Context, node Node, group int, id string, revision uint64, change func(revision uint64) (*reprisev1.Deployment, error),
+) (*reprisev1.Deployment, error) {
+	if revision != 0 {
+		return change(revision)
+	}
+	for {
+		list, err := node.ListDeployments(ctx, &reprisev1.ListDeploymentsRequest{Group: new(uint32(group))})
+		if err != nil {
+			return nil, err
+		}
+		status, _ := deploy.FindByPrefix(list.Deployments, id)
+		if status == nil {
+			return change(0)
+		}
+		if deployment, err := change(status.Groups[0].Revision); rpc.DecodeError(err).GetCode() != rpc.Conflict {
+			return deployment, err
+		}
+	}
 }
 
 // ListDeployments returns the merged deployments of all groups, or of request.Group if it is set.
@@ -119,7 +144,11 @@ func (r *Router) copyToGroup(ctx context.Context, id string, sourceGroup, group 
 func (r *Router) ChangeDeployment(ctx context.Context, request *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
 	if request.Group != nil {
 		return runChange(ctx, r, int(*request.Group), activateTimeout, func(ctx context.Context, node Node) (*reprisev1.Deployment, error) {
-			return node.ChangeDeployment(ctx, request)
+			return changeAtRevision(ctx, node, int(*request.Group), request.Id, request.Revision, func(revision uint64) (*reprisev1.Deployment, error) {
+				current := proto.CloneOf(request)
+				current.Revision = revision
+				return node.ChangeDeployment(ctx, current)
+			})
 		})
 	}
 	id, err := r.selectDeployment(ctx, request)

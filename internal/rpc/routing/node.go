@@ -28,7 +28,7 @@ type Node interface {
 	FindName(ctx context.Context, request *reprisev1.FindNameRequest) (bool, error)
 	// StageDeployment and ActivateDeployment are idempotent.
 	StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error)
-	ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error)
+	ActivateDeployment(context.Context, *reprisev1.ActivateDeploymentRequest) (*reprisev1.Deployment, error)
 	// ListDeployments, ChangeDeployment and MigrateTransactions take complete IDs, and are safe to repeat.
 	ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error)
 	ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error)

@@ -205,7 +205,7 @@ func (c *Cluster) deployVersion(version int, onActivation func(group int)) {
 			replicaapi.StageDeployment(r, getExecutable(version), reply)
 		}, func(staged *reprisev1.Deployment) {
 			callUntilSuccess(c, drawNode, coordinatorTimeout, func(r *replica.Replica, reply func(*reprisev1.Deployment, *reprisev1.Error)) {
-				replicaapi.ActivateDeployment(r, staged.Id, func(active *reprisev1.Deployment, err *reprisev1.Error) {
+				replicaapi.ActivateDeployment(r, &reprisev1.ActivateDeploymentRequest{Id: staged.Id}, func(active *reprisev1.Deployment, err *reprisev1.Error) {
 					if digest := sha256.Sum256(getExecutable(version)); err == nil {
 						c.Checker.ObserveActivation(group, digest[:])
 					}

@@ -299,7 +299,8 @@ func (n *Node) StageDeployment(ctx context.Context, executable []byte) (*reprise
 }
 
 // ActivateDeployment implements routing.Node.
-func (n *Node) ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error) {
+func (n *Node) ActivateDeployment(ctx context.Context, request *reprisev1.ActivateDeploymentRequest) (*reprisev1.Deployment, error) {
+	id := request.Id
 	var activationErr error
 	_, err := n.runAsLeader(ctx, func() {
 		activationErr = n.group.activationErr

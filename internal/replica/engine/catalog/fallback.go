@@ -14,6 +14,10 @@ import (
 // both programs are released together, that is the parent's own deployment, which also follows a migration. The code of
 // a migration's target may need the child's release of that time, or still the earlier one, so each adds a fallback.
 
+// RetainedActivationCount is the number of past activations that a group keeps without an open parent, for those that move to it.
+// The root holds them, and is hashed with each entry.
+const RetainedActivationCount = 64
+
 // ListFallbackSequences returns the sequences of the start and the migrations of the transaction with the given number, in
 // ascending order. A later stage, a follow-up and a moved transaction have that of the start among migrationSequences.
 func ListFallbackSequences(number uint64, migrationSequences []uint64) []uint64 {
@@ -82,9 +86,10 @@ func (s *State) findEarlierRoute(program string, sequence uint64) *enginepb.Acti
 func (s *State) keepActivation(deployment *enginepb.Deployment) {
 	if deployment.Activation != 0 {
 		past := append(slices.Clone(s.Root.PastActivations), newActivation(deployment, deployment.Activation, deployment.ActivationTime))
-		s.Root.PastActivations = slices.DeleteFunc(past, func(a *enginepb.Activation) bool {
+		olderCount := max(0, len(past)-RetainedActivationCount)
+		s.Root.PastActivations = append(slices.DeleteFunc(past[:olderCount], func(a *enginepb.Activation) bool {
 			return !s.hasOpenParent(a, func(*enginepb.Deployment, string) bool { return true })
-		})
+		}), past[olderCount:]...)
 	}
 }
 
