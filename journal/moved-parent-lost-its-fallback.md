@@ -13,4 +13,4 @@ of two groups, and find free sequences. Keeping all would grow the root, which e
 
 **Limit.** A parent that has been open for more than 64 activations, or whose new group dropped the activation before the upgrade to format 6, still loses that fallback in a move.
 
-**Test.** `TestParentKeepsAFallbackThatItsNewGroupHadRemoved`.
+**Test.** `TestParentKeepsAFallbackThatItsNewGroupHadRemoved`, `TestMovedParentKeepsItsFallbackAfterRollbacks`, and for the limit `TestKnownIssueMovedParentLosesAnOldFallback`.

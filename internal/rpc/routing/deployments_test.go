@@ -15,6 +15,10 @@ type failingNode struct {
 	codes []reprisev1.ErrorCode
 }
 
+func (n *failingNode) ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
+	return &reprisev1.ListDeploymentsResponse{}, nil
+}
+
 func (n *failingNode) ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
 	code := n.codes[0]
 	n.codes = n.codes[1:]
