@@ -339,6 +339,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Duplicates still filled a link below 8 Mbit/s](duplicates-on-slow-links.md)
 - [Executables of earlier SDKs aborted after a payment, and took a job as the price 0](earlier-sdk-aborts-after-payment.md)
 - [A commit's timestamp was below its end time](end-time-above-a-commit-timestamp.md)
+- [A stalled move filled the buffers of healthy groups](stalled-move-retained-publications.md)
 - [Map.Set erased undeclared fields](erased-undeclared-fields.md)
 - [An excluded follower could confirm a failed step](excluded-follower-confirms-failure.md)
 - [An exclusion outlived its deployment](exclusion-outlives-deployment.md)
@@ -666,6 +667,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Children paid on a paused deployment](paused-fallback-ran.md)
 - [The archive lacked the executable of a removed deployment](archive-lacked-removed-executable.md)
 - [A commit's timestamp was below its end time](timestamp-below-end-time.md)
+- [A stalled move filled the buffers of healthy groups](stalled-move-retained-publications.md)
 - [A refused resolution could still be recorded](refused-resolution-applies-later.md)
 - [A tunnel dropped the first bytes of a service](tunnel-drops-first-bytes.md)
 - [A mock's 4xx with `Retry-After` reached the program](mock-ignores-retry-after.md)

@@ -137,9 +137,19 @@ func (s *State) SubscribeForMove(address []byte) {
 	s.removeSubscriptionWaiter(address)
 }
 
-// awaitsMovingWaiters reports whether the expired message m is a publication that must outlast a move.
+// awaitsMovingWaiters reports whether the expired message m is a publication that must outlast a move, because a waiter of the
+// source may get it in the target. The move lasts for as long as its source has no majority, so other keys must not wait.
 func (s *State) awaitsMovingWaiters(m *StoredMessage) bool {
-	return s.GetMovePhase() >= core.MoveDraining && progress.IsTopic(m.Content.Address)
+	if s.GetMovePhase() < core.MoveDraining || !progress.IsTopic(m.Content.Address) {
+		return false
+	}
+	source := s.GetMove().Source
+	if m.isCopy() {
+		return s.Group == int(source) || s.IsMoveTarget(s.Group)
+	}
+	var list enginepb.Subscribers
+	return s.Group == int(source) || s.subscribers.Read(m.Content.Address, &list) &&
+		slices.ContainsFunc(list.Subscribers, func(subscriber *enginepb.Subscriber) bool { return subscriber.Group == source })
 }
 
 // inheritTopicWait returns the times of h for a topic key that has moved to owner since h began. No move visits the waiters
