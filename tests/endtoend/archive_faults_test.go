@@ -3,6 +3,7 @@ package endtoend
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -149,6 +150,33 @@ func TestSourceStopsForAnotherStoreAndForASeal(t *testing.T) {
 	mountDirectory(t, mountPoint, archiveDirectory)
 	d.stopTime = time.Now()
 	d.planRestore("more than 10s before the source stopped")
+}
+
+func TestSourceContinuesNoSegmentsThatHaveReachedAnotherStore(t *testing.T) {
+	t.Parallel()
+	archiveDirectory, otherDirectory, mountPoint := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "archive")
+	mountDirectory(t, mountPoint, archiveDirectory)
+	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + mountPoint})
+	d.payJob("first")
+	d.payJob("second")
+	d.waitForArchive()
+	// This is the result of uploads of two replicas, which had read their tails before the mount changed.
+	d.restartNodes(func() {
+		paths, _ := fs.Glob(os.DirFS(archiveDirectory), "*/group-0/log/*/*")
+		for _, path := range paths[len(paths)-2:] {
+			copyPath := filepath.Join(otherDirectory, path)
+			d.requireNoError(errors.Join(os.MkdirAll(filepath.Dir(copyPath), 0o700), os.Link(filepath.Join(archiveDirectory, path), copyPath)))
+		}
+		mountDirectory(t, mountPoint, otherDirectory)
+	})
+	d.submitJob("third")
+	d.waitForLostLog(2)
+
+	// A complete store continues without its receipts.
+	receiptDirectories, _ := filepath.Glob(filepath.Join(archiveDirectory, "*", "receipts"))
+	d.requireNoError(os.RemoveAll(receiptDirectories[0]))
+	mountDirectory(t, mountPoint, archiveDirectory)
+	d.requireOutcome("third", "")
 }
 
 func TestSourceReplacesExpiredObjects(t *testing.T) { checkSourceReplacesObjects(t, os.RemoveAll) }

@@ -38,16 +38,30 @@ func encodeReceipt(header *Header) []byte {
 // confirmSegment creates the receipt of a stored segment or seal. It fails if the sequence has had another one.
 //
 // A successful creation does not prove that the store is still the same, and complete. So a segment gets its receipt only if its
-// predecessor exists afterwards. Otherwise it stays without one, as evidence for a restore, and no replica continues after it.
+// predecessor exists afterwards, and is part of the log. Otherwise it stays without one, as evidence for a restore, and no replica continues after it.
 func (g Group) confirmSegment(header *Header) error {
 	if header.Successor == "" && header.Sequence > 1 {
-		if err := checkObject(g.Store, g.getSegmentName(header.Sequence-1)); err != nil {
+		if err := g.checkPredecessor(header.Sequence); err != nil {
 			return markLostLog(err)
 		}
 	}
 	err := createObject(g.Store, g.getSegmentReceiptName(header.Sequence), disk.EncodeChecksummed(objectVersion, encodeReceipt(header)))
 	if errors.Is(err, fs.ErrExist) {
 		_, err = g.checkReceipt(header)
+	}
+	return err
+}
+
+// checkPredecessor requires more than the existence of the segment before sequence, because the uploads of several replicas can
+// reach another store, where they would confirm each other. None of those has a receipt. A store that has only lost its receipts,
+// or has a new witness or an earlier format, still has all that a restore needs.
+func (g Group) checkPredecessor(sequence uint64) error {
+	if err := checkObject(g.Store, g.getSegmentName(sequence-1)); err != nil {
+		return err
+	}
+	hasReceipt, err := g.Store.HasObject(g.getSegmentReceiptName(sequence - 1))
+	if err == nil && !hasReceipt {
+		_, err = g.checkLatestObjects(sequence)
 	}
 	return err
 }
