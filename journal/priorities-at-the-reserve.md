@@ -35,3 +35,11 @@ A paid stage that continues still waits at the limits of memory (`TestKnownIssue
 
 **Tests.** `TestContractsThatHaveFilledTheDisksGetTheirRemainingInputs`, `TestPaidContractEndsAtTheLimitOfOpenTransactions`, `TestEarlyCompactionsStayWithinTheirBytes`, `TestWorkPassesForTheTransactionsThatHaveExhaustedTheSpace` and `TestMessagesUseTheReserveByTheirPriority`.
 The last replaces a test that expected the refusal of an awaited publication. `TestMessagesToWaitersLeaveAReserveOnDisk` now requires a refusal that names the disks or the state.
+
+## What stays open
+
+| Case | Why |
+|---|---|
+| A cancellation or a move waits for a deferred answer | Giving that answer a priority would let a mass cancellation turn the borrowed space into history, which nothing frees. Both now proceed once larger transactions have ended. |
+| 700 records of 600 kB that resume together took 300-640 MiB with a `GOMEMLIMIT` of 256 MiB | Heap profiles had several causes: up to 146 MB of rows that queries and replays had loaded, 152 MB of queued tasks, and 187 MB of cells. Each needs its own budget of bytes. |
+| Each extension of a deadline enlarges the row | Dropping an old position lets a list in progress return the transaction twice. |
