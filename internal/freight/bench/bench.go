@@ -109,17 +109,18 @@ type Result struct {
 	// Passed means that the trial passed its check and met MaxP99, or the limits of its case.
 	Passed bool `json:"passed"`
 	// CheckPassed means that the trial passed its check, which covers all suspended contracts.
-	CheckPassed       bool       `json:"check_passed"`
-	Rate              int        `json:"rate"`
-	SettledRate       float64    `json:"settled_per_second"`
-	P50               trace.Time `json:"p50_ms"`
-	P99               trace.Time `json:"p99_ms"`
-	CPUPerContract    float64    `json:"cpu_us_per_contract"`
-	BytesPerSuspended float64    `json:"bytes_per_suspended"`
-	PeakMemoryBytes   int64      `json:"peak_memory_bytes"`
-	GroupCount        int        `json:"groups"`
-	SuspendedCount    int        `json:"suspended"`
-	DurationSeconds   float64    `json:"duration_s"`
+	CheckPassed    bool       `json:"check_passed"`
+	Rate           int        `json:"rate"`
+	SettledRate    float64    `json:"settled_per_second"`
+	P50            trace.Time `json:"p50_ms"`
+	P99            trace.Time `json:"p99_ms"`
+	CPUPerContract float64    `json:"cpu_us_per_contract"`
+	// BytesPerSuspended is the growth of the nodes' live heaps in the load phase, per contract and replica.
+	BytesPerSuspended float64 `json:"bytes_per_suspended"`
+	PeakMemoryBytes   int64   `json:"peak_memory_bytes"`
+	GroupCount        int     `json:"groups"`
+	SuspendedCount    int     `json:"suspended"`
+	DurationSeconds   float64 `json:"duration_s"`
 	// AttestedByAllPercent and StealSeconds are those of the trial's summary.
 	AttestedByAllPercent *float64    `json:"attested_by_all_percent"`
 	StealSeconds         float64     `json:"steal_cpu_s"`
@@ -214,6 +215,8 @@ func (b *benchmark) startCluster(ctx context.Context) (load *runner.RunConfig, e
 }
 
 func (b *benchmark) loadCluster(ctx context.Context, load *runner.RunConfig) error {
+	var initialBytes int64
+	load.BeforeStart = func(ctx context.Context) { initialBytes = b.measureLiveHeap(ctx) }
 	loaded, err := b.sequence.RunGeneratedTrace(ctx, *load)
 	if err != nil {
 		return err
@@ -221,8 +224,23 @@ func (b *benchmark) loadCluster(ctx context.Context, load *runner.RunConfig) err
 	if !loaded.Passed {
 		return errors.New("the loaded contracts failed:\n" + loaded.FormatText())
 	}
-	b.bytesPerSuspended = cmp.Or(b.bytesPerSuspended, loaded.Memory.BytesPerSuspended)
+	if initialBytes > 0 {
+		growth := b.measureLiveHeap(ctx) - initialBytes
+		b.bytesPerSuspended = cmp.Or(b.bytesPerSuspended, summary.DividePerSuspended(growth, loaded.Memory.SuspendedCount))
+	}
 	return nil
+}
+
+// measureLiveHeap returns zero for a cluster that the benchmark has not started, and after a failure.
+func (b *benchmark) measureLiveHeap(ctx context.Context) int64 {
+	if b.environment.GetCluster() == nil {
+		return 0
+	}
+	byteCount, err := b.environment.GetCluster().MeasureLiveHeap(ctx)
+	if err != nil {
+		b.Environment.Logf("bytes_per_suspended is unknown: %v", err)
+	}
+	return byteCount
 }
 
 func (b *benchmark) stopCluster() {

@@ -258,10 +258,7 @@ func (e *Environment) startCluster(ctx context.Context, binary string, endpoint 
 	config := localcluster.Config{
 		Binary: binary, Directory: cmp.Or(e.ClusterDirectory, filepath.Join(e.directory, "cluster")), GroupCount: e.GroupCount,
 		Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: endpoint}, Settings: e.Settings, Secure: e.Secure,
-		Archive: e.Archive,
-	}
-	if e.EnableProfiling {
-		config.NodeArguments = []string{"--enable-profiling"}
+		Archive: e.Archive, NodeArguments: []string{"--enable-profiling"}, // MeasureLiveHeap needs it.
 	}
 	if e.RoundTrip+e.SyncDelay != 0 {
 		config.NodeArguments = append(config.NodeArguments, "--inject-round-trip="+e.RoundTrip.String(), "--inject-fsync-delay="+e.SyncDelay.String())

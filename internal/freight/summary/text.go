@@ -63,7 +63,7 @@ func (s *Summary) FormatText() string {
 		fmt.Fprintf(table, "peak memory\tnodes and workers %d MiB\n", s.Memory.PeakBytes>>20)
 	}
 	if s.Memory.BytesPerSuspended > 0 {
-		fmt.Fprintf(table, "memory per suspended contract\t%.0f bytes per replica\n", s.Memory.BytesPerSuspended)
+		fmt.Fprintf(table, "memory per suspended contract\t%.0f bytes per replica, including garbage\n", s.Memory.BytesPerSuspended)
 	}
 	if s.DiskBytes > 0 {
 		fmt.Fprintf(table, "disk usage\tall nodes %d MiB\n", s.DiskBytes>>20)

@@ -37,11 +37,11 @@ type CPUPerContract struct {
 
 // Memory covers nodes and workers.
 type Memory struct {
-	// PeakBytes is the sum of the processes' high-water marks.
+	// PeakBytes is the sum of the processes' high-water marks, including the mapped segments.
 	PeakBytes int64 `json:"peak_bytes"`
 	// SuspendedCount is the number of open contracts at the end of the load phase.
 	SuspendedCount int `json:"suspended"`
-	// BytesPerSuspended is the growth of resident memory in the load phase, per open contract and replica.
+	// BytesPerSuspended is the growth of resident memory in the load phase, per open contract and replica. It includes garbage.
 	BytesPerSuspended float64 `json:"resident_bytes_per_suspended_replica"`
 }
 
@@ -72,11 +72,16 @@ func newUsage(samples []Sample, steady SteadyPhase, result *checker.Result, firs
 			memory.SuspendedCount++
 		}
 	}
-	if memory.SuspendedCount >= minSuspendedCount {
-		growth := max(loaded.ResidentBytes-samples[0].ResidentBytes, 0)
-		memory.BytesPerSuspended = roundTenths(float64(growth) / float64(memory.SuspendedCount*platform.GroupSize))
-	}
+	memory.BytesPerSuspended = DividePerSuspended(loaded.ResidentBytes-samples[0].ResidentBytes, memory.SuspendedCount)
 	return usage
+}
+
+// DividePerSuspended returns growthBytes per contract and replica, or zero below minSuspendedCount.
+func DividePerSuspended(growthBytes int64, suspendedCount int) float64 {
+	if suspendedCount < minSuspendedCount {
+		return 0
+	}
+	return roundTenths(float64(max(growthBytes, 0)) / float64(suspendedCount*platform.GroupSize))
 }
 
 // findSample returns the index of the last sample up to at, or 0.
