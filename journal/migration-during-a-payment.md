@@ -19,6 +19,7 @@ A third test recorded such a reply while another branch held the transaction, so
 But the target may handle errors on the promise that this one never occurs. The migration is now refused if an unread answer is lost or the target cannot decode it (`TestMigrationDoesNotRemoveAllowAbortBeforeAnUnusableReplyIsRead`).
 Refusing for every unread reply would have kept a held transaction from its correction.
 
-**Not reproduced.** By reading, a migration to a stricter reply type between the check of a reply and its entry has the same effect.
+**A stricter type during the check.** A migration between the check of a reply and its entry had the same effect. It was found by reading, and reproduced with a `Validate` that blocks in the source.
+The leader now repeats a check that has overlapped a migration of its transaction (`TestMigrationDuringTheCheckOfAReplyRepeatsThatCheck`). Refusing every migration during a payment would have made most migrations under load fail.
 
 **Test.** `TestMigrationDoesNotRemoveAllowAbortDuringAPayment`, on real processes.

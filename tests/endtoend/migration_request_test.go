@@ -35,8 +35,7 @@ func TestMigrationDoesNotRemoveAllowAbortDuringAPayment(t *testing.T) {
 }
 
 func (h *harness) deployAllowingVariant() (deploymentID string) {
-	allowing := filepath.Join(h.TempDir(), "allowing")
-	h.requireNoError(exec.CommandContext(h.ctx, "go", "build", "-o", allowing, "-ldflags=-X main.variant=allowing", "./testdata/aborts").Run())
+	allowing := buildAbortsVariant(h.T, "allowing")
 	h.requireCommand(true, "", "deploy", allowing)
 	executable, err := os.ReadFile(allowing)
 	h.requireNoError(err)
@@ -50,13 +49,7 @@ func TestMigrationDoesNotRemoveAllowAbortBeforeAnUnusableReplyIsRead(t *testing.
 		"valid": newReply(http.StatusOK, "7"), "undecodable": newReply(http.StatusOK, `"text"`),
 		"lost": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
 	} {
-		scripts[id] = []http.HandlerFunc{func(response http.ResponseWriter, request *http.Request) {
-			select {
-			case <-isPaused:
-				reply(response, request)
-			case <-request.Context().Done():
-			}
-		}}
+		scripts[id] = []http.HandlerFunc{newGatedReply(isPaused, reply)}
 	}
 	bank := newScriptedService(scripts)
 	server := httptest.NewServer(bank)
@@ -93,13 +86,7 @@ func TestMigrationKeepsTheEmptyReplyType(t *testing.T) {
 	job, isHeld := newReply(http.StatusAccepted, `{"receipt":"job"}`, "Location", "/jobs/1"), make(chan struct{})
 	bank := newScriptedService(map[string][]http.HandlerFunc{
 		"pending": newReplies(http.StatusTooManyRequests), "recorded": {job},
-		"unread": {func(response http.ResponseWriter, request *http.Request) {
-			select {
-			case <-isHeld:
-				job(response, request)
-			case <-request.Context().Done():
-			}
-		}},
+		"unread": {newGatedReply(isHeld, job)},
 	})
 	server := httptest.NewServer(bank)
 	t.Cleanup(server.Close)
@@ -122,9 +109,51 @@ func TestMigrationKeepsTheEmptyReplyType(t *testing.T) {
 			return err == nil && len(description.Waits) == 1 && strings.Contains(description.Waits[0].Description, expectedWait)
 		})
 	}
-	typed := filepath.Join(t.TempDir(), "typed")
-	testkit.RequireNoError(t, exec.CommandContext(c.ctx, "go", "build", "-o", typed, "-ldflags=-X main.variant=typed", "./testdata/aborts").Run())
+	typed := buildAbortsVariant(t, "typed")
 	for _, expectedText := range []string{"(fetch) has the reply type struct{}", "differently: it had the reply type struct{}", "but it had the reply type struct{}"} {
 		c.requireCommand(false, expectedText, "deploy", typed, "--migrate")
+	}
+}
+
+func buildAbortsVariant(t *testing.T, variant string) (path string) {
+	path = filepath.Join(t.TempDir(), variant)
+	testkit.RequireNoError(t, exec.CommandContext(t.Context(), "go", "build", "-o", path, "-ldflags=-X main.variant="+variant, "./testdata/aborts").Run())
+	return path
+}
+
+// The source's check of the reply lasts until its worker's limit. If the reply precedes the migration all the same, the source
+// exhausts its worker on it, which holds the transaction too.
+func TestMigrationDuringTheCheckOfAReplyRepeatsThatCheck(t *testing.T) {
+	t.Parallel()
+	isDeployed := make(chan struct{})
+	bank := newScriptedService(map[string][]http.HandlerFunc{"payment": {newGatedReply(isDeployed, newReply(http.StatusOK, "7"))}})
+	server := httptest.NewServer(bank)
+	t.Cleanup(server.Close)
+	executable, err := os.ReadFile(buildAbortsVariant(t, "typed"))
+	testkit.RequireNoError(t, err)
+	c := startProgramCluster(t, "./testdata/aborts", localcluster.Config{GroupCount: 1, Endpoints: map[string]topology.Endpoint{
+		"bank": {URL: server.URL, Timeout: topology.Duration(time.Minute)},
+	}})
+	c.startAll(client.StartRequest{ID: "payment", Program: "pay-for-checked-receipt"})
+	c.waitForCondition("the bank has the request", func() bool { return len(bank.getRequestTimes("payment")) > 0 })
+	_, err = c.client.Deploy(c.ctx, executable)
+	testkit.RequireNoError(t, err)
+	close(isDeployed)
+	time.Sleep(100 * time.Millisecond) // The check begins meanwhile.
+	_, err = c.client.Migrate(c.ctx, fmt.Sprintf("%x", sha256.Sum256(executable)), client.MigrateOptions{})
+	testkit.RequireNoError(t, err)
+	if payment := c.waitForEndOrHold("payment"); payment.Status != client.StatusOpen {
+		t.Errorf("the payment has ended with the code %q, expected a hold", payment.ErrorCode)
+	}
+}
+
+// newGatedReply calls reply once isOpen is closed.
+func newGatedReply(isOpen <-chan struct{}, reply http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		select {
+		case <-isOpen:
+			reply(response, request)
+		case <-request.Context().Done():
+		}
 	}
 }

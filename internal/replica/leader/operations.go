@@ -157,7 +157,11 @@ func (d *dispatcher) checkMigration(beginsScan bool, otherChunkCount int) *reque
 
 func (l *Leader) proposeMigration(migration *enginepb.Migration, handleApplied func()) {
 	callDispatcher(l, func(d *dispatcher, answer func(bool)) {
-		entry := d.proposals.ReserveEntryWithCallback(0, answer)
+		endMigration := d.fetches.BeginMigration(migration.Transaction)
+		entry := d.proposals.ReserveEntryWithCallback(0, func(isApplied bool) {
+			endMigration()
+			answer(isApplied)
+		})
 		entry.Migrations = append(entry.Migrations, migration)
 	}, func(isApplied bool) {
 		if isApplied && !l.isClosed {

@@ -146,15 +146,21 @@ func (f *Scheduler) proposeReply(job *Job, result platform.FetchResult) {
 
 func (f *Scheduler) checkAndProposeReply(job *Job, result platform.FetchResult) {
 	key := job.GetKey()
+	endCheck := f.migrationGuards.beginCheck(key.Transaction)
 	term.QueryState(f.Link, func(copier *stateview.Copier) engine.ReplyCheck {
 		return copier.GetState().NewReplyCheck(key.Transaction, key.Operation, result.HTTPStatus, result.Body)
 	}, func(check engine.ReplyCheck) {
 		if check.Task == nil {
+			endCheck()
 			f.endJob(job)
 			return
 		}
 		f.Tasks.Add(check.Deployment, check.Task, func(checked *programpb.TaskResult) {
-			f.handleCheckedReply(job, result, check, checked)
+			if isObsolete := endCheck(); isObsolete {
+				f.checkAndProposeReply(job, result)
+			} else {
+				f.handleCheckedReply(job, result, check, checked)
+			}
 		})
 	})
 }

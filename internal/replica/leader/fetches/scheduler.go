@@ -92,6 +92,8 @@ type Scheduler struct {
 	resolutionStatuses []engine.ResolutionStatus
 	// uncheckedCalls wait for the checks of their replies.
 	uncheckedCalls []*resolutionCall
+	// migrationGuards is indexed by the number of a transaction.
+	migrationGuards migrationGuards
 	// isClaimingPaused is set by Leader.PauseClaims, whose pauseCallbacks wait for completePause.
 	isClaimingPaused bool
 	pauseCallbacks   []func(isApplied bool)
@@ -171,7 +173,7 @@ type Job struct {
 
 // New creates its FetchGate from gate, whose StartJob and EndJob it sets.
 func New(config Config, gate attestation.FetchGateConfig[*Job]) *Scheduler {
-	f := &Scheduler{Config: config}
+	f := &Scheduler{Config: config, migrationGuards: migrationGuards{}}
 	gate.StartJob, gate.EndJob = f.queueFreshJob, f.endJob
 	f.gate = attestation.NewFetchGate(gate)
 	f.updateConfiguration()

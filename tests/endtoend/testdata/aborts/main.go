@@ -2,6 +2,7 @@
 package main
 
 import (
+	"errors"
 	"time"
 
 	"github.com/gendry-freight/reprise"
@@ -15,7 +16,7 @@ var (
 	proofs    = reprise.NewChannel[int64]("amounts")
 )
 
-// variant is set by the linker. "allowing" makes payForReceipt call AllowAbort, and "typed" makes payAndWait read its reply.
+// variant is set by the linker. "allowing" makes payForReceipt call AllowAbort, and "typed" makes payAndWait read its reply and payForCheckedReceipt reject it.
 var variant string
 
 func payForReceipt(tx *reprise.Tx, _ struct{}) (int64, error) {
@@ -23,6 +24,22 @@ func payForReceipt(tx *reprise.Tx, _ struct{}) (int64, error) {
 		tx.AllowAbort()
 	}
 	return receipts.Fetch(tx, tx.ID())
+}
+
+// checkedReceipt blocks its worker, which prolongs the check of a reply, except in the variant "typed".
+type checkedReceipt int64
+
+var checkedBank = reprise.NewEndpoint[string, checkedReceipt]("bank")
+
+func (checkedReceipt) Validate() error {
+	if variant != "typed" {
+		time.Sleep(time.Hour) //reprise:ignore
+	}
+	return errors.New("the receipt is invalid")
+}
+
+func payForCheckedReceipt(tx *reprise.Tx, _ struct{}) (checkedReceipt, error) {
+	return checkedBank.Fetch(tx, tx.ID())
 }
 
 func payAndWait(tx *reprise.Tx, _ struct{}) (reply struct{ Receipt string }, err error) {
@@ -95,5 +112,5 @@ func main() {
 	reprise.Serve(reprise.NewProgram("pay-and-credit", payAndCredit), reprise.NewProgram("compensate", compensatePayment),
 		reprise.NewProgram("change-total", changeTotal), reprise.NewProgram("pay-beside-wait", payBesideWait),
 		reprise.NewProgram("pay-for-receipt", payForReceipt), reprise.NewProgram("pay-and-wait", payAndWait),
-		reprise.NewProgram("pay-beside-panic", payBesidePanic))
+		reprise.NewProgram("pay-beside-panic", payBesidePanic), reprise.NewProgram("pay-for-checked-receipt", payForCheckedReceipt))
 }
