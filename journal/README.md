@@ -468,6 +468,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Initialized disks gave a healthy group without its commits](reinitialized-disks.md)
 - [A group that was initialized again served after the cluster had grown](reinitialized-group-after-growth.md)
 - [Seventeen rejected messages aborted their receiver](rejected-payloads-fill-record.md)
+- [A rejected publication hid an earlier valid one](rejected-publication-hid-an-earlier-one.md)
 - [A relayed leader did not learn another group's new leader](relayed-leader-misses-leader-change.md)
 - [A released request outlasted a wait that was not overdue](released-request-outlasts-a-wait.md)
 - [A parent aborted because its child's group had removed its deployment](removed-parent-deployment.md)

@@ -84,7 +84,7 @@ type Execution struct {
 
 	effects        effectSet
 	stage          stageState
-	topicSequences map[string]int64
+	topicSequences map[topicKey]int64
 	rejections     rejectionSet
 	patches        patchSet
 	random         *rand.Rand

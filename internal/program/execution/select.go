@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 	"slices"
@@ -134,15 +135,17 @@ func (e *Execution) Select(cases []Case) int {
 			e.recordMismatch(e.deliveredCount-1, fmt.Errorf("operation %d has no case for status %v and case_index %d", choice.Operation, choice.Status, index))
 			e.requireActive()
 		}
-		e.advanceTopicSequence(cases[index].Address, choice.Number)
+		selected, sequence := &cases[index], choice.Number
 		continuedOperation = choice.Operation + 1
 		if !e.rejections.isMarked[choice.Operation] {
-			err := cases[index].Accept(e, choice)
+			err := selected.Accept(e, choice)
 			if err == nil {
+				e.advanceTopicSequence(selected.Address, "", sequence)
 				return index
 			}
 			e.rejections.addRejection(choice.Operation, err)
 		}
+		e.advanceTopicSequence(selected.Address, keyspace.HashFilter(selected.Sender, selected.Attributes), sequence)
 		e.rejections.skippedCount++
 	}
 }
@@ -189,7 +192,7 @@ func (e *Execution) startWaiting(cases []Case, continuedOperation uint32) (timeo
 		case c.Address != nil:
 			w.cases[index] = programpb.SelectCase{
 				Index: uint32(index), Address: c.Address, Sender: c.Sender, Attributes: c.Attributes,
-				AfterSequence: e.topicSequences[string(c.Address)],
+				AfterSequence: e.getTopicSequence(c),
 			}
 			request.Cases = append(request.Cases, &w.cases[index])
 		case c.Private != nil:
@@ -210,13 +213,31 @@ func (e *Execution) startWaiting(cases []Case, continuedOperation uint32) (timeo
 	return timeoutIndex, timeoutTimeIndex
 }
 
-// advanceTopicSequence makes later waits on a topic key skip the publications up to sequence.
-func (e *Execution) advanceTopicSequence(address []byte, sequence int64) {
-	if keyspace.GetKind(address) != keyspace.Topic || sequence <= e.topicSequences[string(address)] {
+// topicKey has the keyspace.HashFilter of the case that has rejected a publication, or "" for all cases.
+type topicKey struct{ address, filterHash string }
+
+func compareTopicKeys(a, b topicKey) int {
+	return cmp.Or(cmp.Compare(a.address, b.address), cmp.Compare(a.filterHash, b.filterHash))
+}
+
+// getTopicSequence returns the sequence up to which c skips publications.
+func (e *Execution) getTopicSequence(c *Case) int64 {
+	if e.topicSequences == nil || keyspace.GetKind(c.Address) != keyspace.Topic {
+		return 0
+	}
+	address := string(c.Address)
+	return max(e.topicSequences[topicKey{address, ""}], e.topicSequences[topicKey{address, keyspace.HashFilter(c.Sender, c.Attributes)}])
+}
+
+// advanceTopicSequence makes later waits on a topic key skip the publications up to sequence. filterHash is as in topicKey.
+func (e *Execution) advanceTopicSequence(address []byte, filterHash string, sequence int64) {
+	if keyspace.GetKind(address) != keyspace.Topic {
 		return
 	}
-	if e.topicSequences == nil {
-		e.topicSequences = map[string]int64{}
+	if key := (topicKey{string(address), filterHash}); sequence > e.topicSequences[key] {
+		if e.topicSequences == nil {
+			e.topicSequences = map[topicKey]int64{}
+		}
+		e.topicSequences[key] = sequence
 	}
-	e.topicSequences[string(address)] = sequence
 }

@@ -44,7 +44,7 @@ func (e *Execution) beginStage(start *programpb.StageStart) {
 		e.stage.grants = append(e.stage.grants, ReservedAmount{kept.Address, kept.Delta})
 	}
 	for _, cursor := range start.TopicCursors {
-		e.advanceTopicSequence(cursor.Address, cursor.AfterSequence)
+		e.advanceTopicSequence(cursor.Address, cursor.Sender, cursor.AfterSequence)
 	}
 }
 
@@ -150,8 +150,8 @@ func (e *Execution) appendStageEffects(effects []*programpb.Effect) []*programpb
 	if continuation == nil {
 		return effects
 	}
-	for _, address := range slices.Sorted(maps.Keys(e.topicSequences)) {
-		continuation.TopicCursors = append(continuation.TopicCursors, &programpb.SelectCase{Address: []byte(address), AfterSequence: e.topicSequences[address]})
+	for _, key := range slices.SortedFunc(maps.Keys(e.topicSequences), compareTopicKeys) {
+		continuation.TopicCursors = append(continuation.TopicCursors, &programpb.SelectCase{Address: []byte(key.address), Sender: key.filterHash, AfterSequence: e.topicSequences[key]})
 	}
 	amounts := slices.Clip(e.stage.grants)
 	for _, change := range e.effects.counters {

@@ -2,7 +2,9 @@ package home
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -19,7 +21,8 @@ import (
 
 // A program skips the publications in its own record. Transaction.topic_cursors has the rejected ones and those of earlier
 // stages, which therefore count towards no limit of the present stage. A cursor is obsolete once the publications up to it have
-// expired. Only the owner of its key knows that, so the commit of a stage asks about more cursors than it adds.
+// expired. Only the owner of its key knows that, so the commit of a stage asks about more cursors than it adds. The cursor of a rejected
+// publication has the keyspace.HashFilter of its case as the sender.
 
 const (
 	// minQueriedCursors is the number of cursors up to which none is queried.
@@ -28,11 +31,13 @@ const (
 	queriesPerCursor = 4
 )
 
-func compareCursors(a, b *programpb.SelectCase) int { return bytes.Compare(a.Address, b.Address) }
+func compareCursors(a, b *programpb.SelectCase) int {
+	return cmp.Or(bytes.Compare(a.Address, b.Address), strings.Compare(a.Sender, b.Sender))
+}
 
 func cloneCursors(cursors []*programpb.SelectCase) (clones []*programpb.SelectCase) {
 	for _, cursor := range cursors {
-		clones = append(clones, &programpb.SelectCase{Address: bytes.Clone(cursor.Address), AfterSequence: cursor.AfterSequence})
+		clones = append(clones, &programpb.SelectCase{Address: bytes.Clone(cursor.Address), Sender: strings.Clone(cursor.Sender), AfterSequence: cursor.AfterSequence})
 	}
 	return clones
 }
@@ -60,11 +65,13 @@ func (t *Transaction) advanceTopicCursors(cursors ...*programpb.SelectCase) {
 	}
 }
 
-// skipPublication makes t skip the publication of choice, which its program no longer knows.
+// skipPublication makes the waits of t with the same filter skip the publication of choice, which its program no longer knows.
 func (t *Transaction) skipPublication(issued *progress.Operation, choice *programpb.Choice) {
-	for _, c := range issued.DecodedCases {
+	decoded := &programpb.Operation{}
+	tables.DecodeMessage(issued.Cases, decoded)
+	for _, c := range decoded.Cases {
 		if c.Index == choice.CaseIndex && progress.IsTopic(c.Address) {
-			t.advanceTopicCursors(&programpb.SelectCase{Address: c.Address, AfterSequence: choice.Number})
+			t.advanceTopicCursors(&programpb.SelectCase{Address: c.Address, Sender: keyspace.HashFilter(c.Sender, c.Attributes), AfterSequence: choice.Number})
 		}
 	}
 }
@@ -74,7 +81,9 @@ func (t *Transaction) applyTopicCursors(step *progress.Step) {
 		issued, decoded := &step.Operations[i], &programpb.Operation{}
 		tables.DecodeMessage(issued.Cases, decoded)
 		for _, c := range decoded.Cases {
-			c.AfterSequence = max(c.AfterSequence, t.findTopicCursor(c).GetAfterSequence())
+			for _, filterHash := range [...]string{"", keyspace.HashFilter(c.Sender, c.Attributes)} {
+				c.AfterSequence = max(c.AfterSequence, t.findTopicCursor(&programpb.SelectCase{Address: c.Address, Sender: filterHash}).GetAfterSequence())
+			}
 		}
 		if len(decoded.Cases) > 0 {
 			issued.Cases = wire.Encode(decoded)
