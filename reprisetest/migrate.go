@@ -9,7 +9,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/program/readingcheck"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 // Migrate moves an open or held transaction to the version of the latest [Cluster.Deploy], by the rules of
@@ -46,8 +45,8 @@ func (x *Transaction) TryMigrate() error {
 		}
 		return fmt.Errorf("transaction %q does not replay on the latest version: %s", x.id, reason)
 	}
-	if x.home.state.AwaitsUncheckedReply(t, migration) {
-		return fmt.Errorf("transaction %q cannot migrate: %s", x.id, engine.UncheckedReplyReason)
+	if reason := x.home.state.CheckRemovalOfAllowAbort(t, migration, result); reason != "" {
+		return fmt.Errorf("transaction %q cannot migrate: %s", x.id, reason)
 	}
 	status := readingcheck.Status{IsHeld: t.IsHeld(), IsRunnable: migration.NeedsStep}
 	readingcheck.Run(t.NewReplayTask(), result, c.adaptDeployment(x.deployment), c.adaptDeployment(target), status,

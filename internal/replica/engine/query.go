@@ -346,17 +346,9 @@ func (s *State) PredatesAllowAbort(deployment uint32) bool {
 // IsProtected is [home.State.IsProtected].
 func (s *State) IsProtected(t *Transaction) bool { return s.home.IsProtected(t) }
 
-// HasUnreadUnusableReply is [home.State.HasUnreadUnusableReply].
-func (s *State) HasUnreadUnusableReply(t *Transaction, migration *enginepb.Migration, result *programpb.TaskResult) bool {
-	return s.home.HasUnreadUnusableReply(t, migration, result)
-}
-
-// UncheckedReplyReason explains State.AwaitsUncheckedReply.
-const UncheckedReplyReason = "the target does not call AllowAbort, and a request with effects is in flight; migrate again once it has ended"
-
-// AwaitsUncheckedReply is [home.State.AwaitsUncheckedReply].
-func (s *State) AwaitsUncheckedReply(t *Transaction, migration *enginepb.Migration) bool {
-	return s.home.AwaitsUncheckedReply(t, migration)
+// CheckRemovalOfAllowAbort is [home.State.CheckRemovalOfAllowAbort].
+func (s *State) CheckRemovalOfAllowAbort(t *Transaction, migration *enginepb.Migration, result *programpb.TaskResult) (reason string) {
+	return s.home.CheckRemovalOfAllowAbort(t, migration, result)
 }
 
 // HoldsUnusableReply is [home.State.HoldsUnusableReply].

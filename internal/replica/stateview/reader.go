@@ -118,13 +118,13 @@ func (r Reader) NewReplayTask(number uint64) *programpb.Task {
 func (r Reader) CheckReplay(number uint64, target uint32, result *programpb.TaskResult) (*enginepb.Migration, string) {
 	t := r.state.FindTransaction(number)
 	migration, reason := t.CheckReplay(target, result)
-	if migration != nil && r.state.AwaitsUncheckedReply(t, migration) {
-		return nil, engine.UncheckedReplyReason
+	if migration != nil {
+		reason = r.state.CheckRemovalOfAllowAbort(t, migration, result)
 	}
-	if migration != nil && r.state.HasUnreadUnusableReply(t, migration, result) {
-		return nil, "the target does not call AllowAbort, and would get the lost or undecodable reply of a request with effects"
+	if reason != "" {
+		return nil, reason
 	}
-	return migration, reason
+	return migration, ""
 }
 
 // newPrediction returns a prediction that visits each transaction with the record that it would have.

@@ -161,17 +161,28 @@ func hasArguments(operation *programpb.Operation) bool {
 	return len(operation.Address)+len(operation.Cases)+len(operation.Endpoint)+int(operation.Timeout+operation.TimeoutTime) > 0
 }
 
-// AwaitsUncheckedReply reports whether migration would make t hold an unusable reply to an attempt that is in flight. The
+// CheckRemovalOfAllowAbort returns the reason to refuse migration, or "". result is the replay that CheckReplay has accepted.
+func (s *State) CheckRemovalOfAllowAbort(t *Transaction, migration *enginepb.Migration, result *programpb.TaskResult) (reason string) {
+	switch {
+	case s.awaitsUncheckedReply(t, migration):
+		return "the target does not call AllowAbort, and a request with effects is in flight; migrate again once it has ended"
+	case s.hasUnreadUnusableReply(t, migration, result):
+		return "the target does not call AllowAbort, and would get the lost or undecodable reply of a request with effects"
+	}
+	return ""
+}
+
+// awaitsUncheckedReply reports whether migration would make t hold an unusable reply to an attempt that is in flight. The
 // leader has decided at the claim not to check that reply.
-func (s *State) AwaitsUncheckedReply(t *Transaction, migration *enginepb.Migration) bool {
+func (s *State) awaitsUncheckedReply(t *Transaction, migration *enginepb.Migration) bool {
 	return slices.ContainsFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
 		return pending.Claimed && pending.FetchTimeout == 0 && s.removesAllowAbort(t, migration)
 	})
 }
 
-// HasUnreadUnusableReply reports whether the target of migration would have held a request of t whose answer is recorded, but not
-// yet read. result is the replay that CheckReplay has accepted.
-func (s *State) HasUnreadUnusableReply(t *Transaction, migration *enginepb.Migration, result *programpb.TaskResult) bool {
+// hasUnreadUnusableReply reports whether the target of migration would have held a request of t whose answer is recorded, but not
+// yet read.
+func (s *State) hasUnreadUnusableReply(t *Transaction, migration *enginepb.Migration, result *programpb.TaskResult) bool {
 	if len(t.SentRequests) == 0 || t.UnconsumedAnswerCount == 0 || !s.removesAllowAbort(t, migration) {
 		return false
 	}
@@ -200,7 +211,7 @@ func (s *State) removesAllowAbort(t *Transaction, migration *enginepb.Migration)
 func (s *State) ApplyMigration(migration *enginepb.Migration) {
 	t, target := s.expireOrModifyTransaction(migration.Transaction), s.catalog.GetDeployment(migration.Target)
 	if t == nil || target == nil || !t.CanMigrate() || t.Deployment != migration.Source ||
-		t.HashRecord(t.Record) != migration.RecordHash || len(t.Ending.GetAwaited()) > 0 || s.AwaitsUncheckedReply(t, migration) {
+		t.HashRecord(t.Record) != migration.RecordHash || len(t.Ending.GetAwaited()) > 0 || s.awaitsUncheckedReply(t, migration) {
 		return
 	}
 	source := s.catalog.GetDeployment(t.Deployment)
