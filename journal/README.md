@@ -326,6 +326,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Deadlock detection missed cycles and chose wrong victims](deadlock-victims.md)
 - [The default deadline cut short a longer wait](default-deadline-and-long-waits.md)
 - [A timer margin broke the extension of the default deadline](default-deadline-with-a-margin.md)
+- [The guarantees overstated the default TTL](default-ttl-beside-an-endless-receiver.md)
 - [The default TTL lost a message whose key had no transaction ID](default-ttl-of-other-keys.md)
 - [Deferred timeouts never fired, and saturated their group](deferred-timeouts-never-fire.md)
 - [Later holders made a delayed lock request time out](delayed-lock-requests.md)
@@ -427,6 +428,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A subscription of format version 3 lost a publication](old-subscription-behind-a-fence.md)
 - [One dissent behind a backlog excluded a replica](one-dissent-excludes-replica.md)
 - [One node's configuration decided outcomes](one-nodes-configuration.md)
+- [Four known issues of waits and replies that stay](open-limits-of-waits.md)
 - [An open transaction kept its wrong read after the upgrade](open-transaction-keeps-its-misread.md)
 - [Starts that damaged other files, failed after a move, or raised an old alarm](operator-mistakes-at-start.md)
 - [Outcome count of stream batches](outcome-count-of-stream-batches.md)
