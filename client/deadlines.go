@@ -13,7 +13,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
-// DeadlineExtension names the new deadline of an open transaction. The zero time removes the deadline.
+// DeadlineExtension names the new deadline of an open transaction. The zero time removes the deadline. After a restore,
+// Deadline is a time of the lagging timer clock, as the listed deadlines are.
 type DeadlineExtension struct {
 	TransactionID string
 	Deadline      time.Time

@@ -303,6 +303,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [The client's tests depended on the load of the machine](client-tests-in-virtual-time.md)
 - [The Go client through a tunnel](client-through-tunnel.md)
 - [A fast clock let a timeout win against an acknowledged message](clock-skew-and-short-timeouts.md)
+- [After a restore, `message delete` deleted fresh messages, and `tx extend` added half](commands-beside-lagging-timers.md)
 - [More requests in flight than `max_concurrency`](concurrency-exceeded.md)
 - [Two cancellations of one transaction both lacked `duplicate`](concurrent-cancellations-lack-duplicate.md)
 - [A change of leader opened one connection per wait](connection-per-wait.md)
@@ -332,6 +333,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Later holders made a delayed lock request time out](delayed-lock-requests.md)
 - [A delayed wait missed an expired message](delayed-wait-misses-message.md)
 - [A healthy node logged corruption under overlapping faults](deleted-snapshot-called-corrupt.md)
+- [`message delete` reported messages as deleted that had moved](deletion-beside-a-move.md)
 - [The next stage or the child of a follow-up found the funds of its parent reserved](descendants-of-a-follow-up.md)
 - [`tx describe` did not show a waiting cancellation](describe-hides-waiting-cancellation.md)
 - [Diagnostics and secrets reached the wrong readers](diagnostics-and-secrets.md)

@@ -31,10 +31,11 @@ type MessageFilter struct {
 	Channel string `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	Topic   string `protobuf:"bytes,2,opt,name=topic,proto3" json:"topic,omitempty"`
 	// The first parts of the key.
-	KeyPrefix            []string `protobuf:"bytes,3,rep,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
-	Sender               string   `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
-	Id                   string   `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
-	AcceptedBeforeMicros int64    `protobuf:"varint,6,opt,name=accepted_before_micros,json=acceptedBeforeMicros,proto3" json:"accepted_before_micros,omitempty"`
+	KeyPrefix []string `protobuf:"bytes,3,rep,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	Sender    string   `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
+	Id        string   `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	// It matches no message of the first release whose time is unknown.
+	AcceptedBeforeMicros int64 `protobuf:"varint,6,opt,name=accepted_before_micros,json=acceptedBeforeMicros,proto3" json:"accepted_before_micros,omitempty"`
 	// The owner of the key.
 	Group         *uint32 `protobuf:"varint,7,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -187,7 +188,9 @@ type ListMessagesResponse struct {
 	// They all have the same group.
 	Messages []*BufferedMessage `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
 	// Empty after the last page.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// For DeleteMessagesRequest.
+	ShardMapEpoch uint64 `protobuf:"varint,3,opt,name=shard_map_epoch,json=shardMapEpoch,proto3" json:"shard_map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +237,13 @@ func (x *ListMessagesResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *ListMessagesResponse) GetShardMapEpoch() uint64 {
+	if x != nil {
+		return x.ShardMapEpoch
+	}
+	return 0
 }
 
 type BufferedMessage struct {
@@ -352,7 +362,9 @@ type DeleteMessagesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// At most 1,000.
-	Sequences     []uint64 `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Sequences []uint64 `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// That of the page. If it is set, the call fails once shards have moved, because some messages may have moved with them.
+	ShardMapEpoch *uint64 `protobuf:"varint,3,opt,name=shard_map_epoch,json=shardMapEpoch,proto3,oneof" json:"shard_map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +411,13 @@ func (x *DeleteMessagesRequest) GetSequences() []uint64 {
 		return x.Sequences
 	}
 	return nil
+}
+
+func (x *DeleteMessagesRequest) GetShardMapEpoch() uint64 {
+	if x != nil && x.ShardMapEpoch != nil {
+		return *x.ShardMapEpoch
+	}
+	return 0
 }
 
 type DeleteMessagesResponse struct {
@@ -569,10 +588,11 @@ const file_reprise_v1_buffer_proto_rawDesc = "" +
 	"\x13ListMessagesRequest\x121\n" +
 	"\x06filter\x18\x01 \x01(\v2\x19.reprise.v1.MessageFilterR\x06filter\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"g\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\x8f\x01\n" +
 	"\x14ListMessagesResponse\x127\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1b.reprise.v1.BufferedMessageR\bmessages\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xc4\x02\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12&\n" +
+	"\x0fshard_map_epoch\x18\x03 \x01(\x04R\rshardMapEpoch\"\xc4\x02\n" +
 	"\x0fBufferedMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
@@ -583,10 +603,12 @@ const file_reprise_v1_buffer_proto_rawDesc = "" +
 	"size_bytes\x18\x06 \x01(\rR\tsizeBytes\x12,\n" +
 	"\x12accept_time_micros\x18\a \x01(\x03R\x10acceptTimeMicros\x12,\n" +
 	"\x12expiry_time_micros\x18\b \x01(\x03R\x10expiryTimeMicros\x12\x1c\n" +
-	"\tretention\x18\t \x01(\tR\tretention\"K\n" +
+	"\tretention\x18\t \x01(\tR\tretention\"\x8c\x01\n" +
 	"\x15DeleteMessagesRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x18\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12+\n" +
+	"\x0fshard_map_epoch\x18\x03 \x01(\x04H\x00R\rshardMapEpoch\x88\x01\x01B\x12\n" +
+	"\x10_shard_map_epoch\"\x18\n" +
 	"\x16DeleteMessagesResponse\"\x8c\x01\n" +
 	"\x13ScanMessagesRequest\x121\n" +
 	"\x06filter\x18\x01 \x01(\v2\x19.reprise.v1.MessageFilterR\x06filter\x12\x1b\n" +
@@ -657,6 +679,7 @@ func file_reprise_v1_buffer_proto_init() {
 	file_reprise_v1_api_proto_init()
 	file_reprise_v1_inspection_proto_init()
 	file_reprise_v1_buffer_proto_msgTypes[0].OneofWrappers = []any{}
+	file_reprise_v1_buffer_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -602,7 +602,7 @@ func (x *ExtendDeadlinesRequest) GetExtensions() []*DeadlineExtension {
 type DeadlineExtension struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	// The new TransactionSummary.deadline_micros. Exactly one of these two is set.
+	// The new TransactionSummary.deadline_micros, which is on the timer clock that lags after a restore. Exactly one of these two is set.
 	DeadlineMicros  int64 `protobuf:"varint,2,opt,name=deadline_micros,json=deadlineMicros,proto3" json:"deadline_micros,omitempty"`
 	RemovesDeadline bool  `protobuf:"varint,3,opt,name=removes_deadline,json=removesDeadline,proto3" json:"removes_deadline,omitempty"`
 	unknownFields   protoimpl.UnknownFields

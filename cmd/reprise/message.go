@@ -114,7 +114,7 @@ func (m *messageScan) visitPages(command *cobra.Command, cluster *client.Client,
 		if err != nil {
 			return err
 		}
-		deletion := &reprisev1.DeleteMessagesRequest{}
+		deletion := &reprisev1.DeleteMessagesRequest{ShardMapEpoch: &page.ShardMapEpoch}
 		for _, message := range page.Messages {
 			deletion.Group, deletion.Sequences = message.Group, append(deletion.Sequences, message.Sequence)
 			byteCount += int(message.SizeBytes)

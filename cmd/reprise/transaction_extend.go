@@ -29,6 +29,8 @@ type deadlineExtender struct {
 	deadline        time.Time
 	removesDeadline bool
 	isDryRun        bool
+	// clocks is indexed by group.
+	clocks map[uint32]timerClock
 
 	ExtendedCount  int `json:"extended_count"`
 	UnchangedCount int `json:"unchanged_count"`
@@ -36,7 +38,7 @@ type deadlineExtender struct {
 }
 
 func newExtendCommand(flags *clusterFlags) *cobra.Command {
-	x, selectsAll := &deadlineExtender{}, false
+	x, selectsAll := &deadlineExtender{clocks: map[uint32]timerClock{}}, false
 	command := &cobra.Command{
 		Use: "extend [ID...]", Short: "Move or remove the deadlines of open transactions", Long: extendHelp,
 		Example:           "  reprise tx extend c-1 --by 30d\n  reprise tx extend --program settle --until 2030-01-31T12:00:00Z",
@@ -123,7 +125,11 @@ func (x *deadlineExtender) visitMatches(ctx context.Context, cluster *client.Cli
 func (x *deadlineExtender) extendTransactions(ctx context.Context, cluster *client.Client, summaries []*reprisev1.TransactionSummary) (err error) {
 	var extensions []client.DeadlineExtension
 	for _, summary := range summaries {
-		previous, deadline := time.UnixMicro(summary.DeadlineMicros), x.deadline
+		if err := x.readTimerClock(ctx, cluster, summary); err != nil {
+			return err
+		}
+		clock := x.clocks[summary.Group]
+		previous, deadline := clock.getRealTime(summary.DeadlineMicros), x.deadline
 		if x.addedDuration > 0 {
 			deadline = previous.Add(x.addedDuration)
 		}
@@ -133,7 +139,7 @@ func (x *deadlineExtender) extendTransactions(ctx context.Context, cluster *clie
 		case summary.DeadlineMicros == 0, !x.removesDeadline && (!deadline.After(previous) || summary.GetOverdue() && deadline.Before(time.Now())):
 			x.UnchangedCount++
 		default:
-			extensions = append(extensions, client.DeadlineExtension{TransactionID: summary.Id, Deadline: deadline})
+			extensions = append(extensions, client.DeadlineExtension{TransactionID: summary.Id, Deadline: clock.getTimerTime(deadline)})
 		}
 	}
 	var endedIDs []string
@@ -144,6 +150,41 @@ func (x *deadlineExtender) extendTransactions(ctx context.Context, cluster *clie
 		x.ExtendedCount, x.EndedCount = x.ExtendedCount+len(extensions)-len(endedIDs), x.EndedCount+len(endedIDs)
 	}
 	return err
+}
+
+// readTimerClock adds the clock of the group of summary, unless it is known or the transaction has ended.
+func (x *deadlineExtender) readTimerClock(ctx context.Context, cluster *client.Client, summary *reprisev1.TransactionSummary) error {
+	if _, isKnown := x.clocks[summary.Group]; isKnown || x.removesDeadline || summary.DeadlineMicros == 0 {
+		return nil
+	}
+	description, err := cluster.DescribeTransaction(ctx, summary.Id)
+	if err == nil && description.Summary.EndTimeMicros == 0 {
+		x.clocks[summary.Group] = timerClock{time.UnixMicro(description.ObservationTimeMicros), time.Duration(description.GetTimerLagMicros()) * time.Microsecond}
+	}
+	return err
+}
+
+// timerClock is an observation of the clock of a group's deadlines. After a restore, that runs at double speed until it has no lag.
+// If it has not resumed yet, every deadline ends later than these methods assume. The zero value equals the real time.
+type timerClock struct {
+	observationTime time.Time
+	lag             time.Duration
+}
+
+func (c timerClock) getRealTime(timerMicros int64) time.Time {
+	timerTime := time.UnixMicro(timerMicros)
+	return timerTime.Add(c.getLag(c.observationTime.Add((timerTime.Sub(c.observationTime) + c.lag) / 2)))
+}
+
+func (c timerClock) getTimerTime(realTime time.Time) time.Time {
+	return realTime.Add(-c.getLag(realTime))
+}
+
+func (c timerClock) getLag(realTime time.Time) time.Duration {
+	if c.lag == 0 {
+		return 0
+	}
+	return max(0, c.lag-realTime.Sub(c.observationTime))
 }
 
 func (x *deadlineExtender) printCounts(output io.Writer, printsJSON bool) error {

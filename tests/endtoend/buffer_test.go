@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 )
 
 func TestOperatorListsAndDeletesBufferedMessages(t *testing.T) {
@@ -57,4 +58,19 @@ func TestOperatorListsAndDeletesBufferedMessages(t *testing.T) {
 	receiver := newWaiter("receiver", "receive", 0, keys...)
 	h.programs.startAll(receiver)
 	h.requireResults("carrier,carrier", receiver)
+}
+
+func TestDeletionOfMovedMessagesFails(t *testing.T) {
+	t.Parallel()
+	h := startOrderingCluster(t, getNodeExecutable(), buildOrderingProgram(t))
+	key := h.findName("key", 0)
+	h.programs.sendAll(newProofFrom("surplus", key))
+	page, err := h.client.ListMessages(h.ctx, &reprisev1.ListMessagesRequest{})
+	h.requireNoError(err)
+	h.requireCommand(true, "", "cluster", "move", fmt.Sprint(keyspace.GetTransactionShard(key)), "1")
+	deletion := &reprisev1.DeleteMessagesRequest{Sequences: []uint64{page.Messages[0].Sequence}, ShardMapEpoch: &page.ShardMapEpoch}
+	if err := h.client.DeleteMessages(h.ctx, deletion); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("the deletion of a moved message returned %v, expected %v", err, client.ErrOutcomeUnknown)
+	}
+	h.requireCommand(true, "Deleted messages: 1,", "message", "delete", "--channel", "proofs")
 }

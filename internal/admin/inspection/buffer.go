@@ -3,6 +3,7 @@ package inspection
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -49,7 +50,7 @@ func (c Coordinator) listMessagesPage(ctx context.Context, request *reprisev1.Li
 	if err != nil {
 		return nil, err
 	}
-	response := &reprisev1.ListMessagesResponse{Messages: share.Messages}
+	response := &reprisev1.ListMessagesResponse{Messages: share.Messages, ShardMapEpoch: c.listedMap.GetEpoch()}
 	if share.NextSequence == 0 {
 		group = c.findNextGroup(group + 1)
 	}
@@ -67,6 +68,12 @@ func (c Coordinator) DeleteMessages(ctx context.Context, request *reprisev1.Dele
 	var attempts routing.WriteAttempts
 	response, err := callGroupService(ctx, c, int(request.Group), requiredGroupTimeout, reprisev1connect.NewGroupBufferServiceClient,
 		routing.TrackAttempts(&attempts, reprisev1connect.GroupBufferServiceClient.DeleteMessages), request)
+	if err == nil && request.ShardMapEpoch != nil {
+		err = c.Router.ConfirmEpoch(ctx, int(request.Group), *request.ShardMapEpoch)
+		if errors.Is(err, routing.ErrShardMoved) {
+			return nil, reprisev1.NewError(rpc.OutcomeUnknown, "shards have moved since the messages were listed, so some may remain; list them again")
+		}
+	}
 	if err != nil && attempts.MayHaveApplied() {
 		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "%s%v", routing.UnknownOutcomePrefix, err)
 	}

@@ -21,7 +21,7 @@ func MatchesMessageFilter(message engine.BufferedMessage, filter *reprisev1.Mess
 		(filter.Topic == "" || (kind == keyspace.Topic && name == filter.Topic)) &&
 		slices.Equal(filter.KeyPrefix, keyParts[:min(len(keyParts), len(filter.KeyPrefix))]) &&
 		(filter.Sender == "" || content.Sender == filter.Sender) && (filter.Id == "" || content.Id == filter.Id) &&
-		(filter.AcceptedBeforeMicros == 0 || message.AcceptTime < filter.AcceptedBeforeMicros)
+		(filter.AcceptedBeforeMicros == 0 || message.AcceptTime != 0 && message.AcceptTime < filter.AcceptedBeforeMicros)
 }
 
 // DescribeBufferedMessage returns the API form of a message of group.

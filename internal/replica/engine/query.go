@@ -219,10 +219,16 @@ func (s *State) ScanLockHolders(addresses [][]byte, part, visitLimit int) (holde
 // GetLargestBufferShare is [channel.State.GetLargestBufferShare].
 func (s *State) GetLargestBufferShare() channel.BufferShare { return s.channel.GetLargestBufferShare() }
 
-// ScanMessages is [channel.State.ScanMessages].
+// ScanMessages is [channel.State.ScanMessages]. Each AcceptTime is a log time that is not too early, or zero if it is unknown.
 func (s *State) ScanMessages(firstSequence uint64, maxCount, maxBytes int) (slice channel.MessageSlice) {
 	s.registry.TrimCaches()
-	return s.channel.ScanMessages(firstSequence, maxCount, maxBytes)
+	slice = s.channel.ScanMessages(firstSequence, maxCount, maxBytes)
+	for _, message := range slice.Messages {
+		if message.AcceptTime != 0 {
+			message.AcceptTime = s.restoration.GetLatestLogTime(message.AcceptTime)
+		}
+	}
+	return slice
 }
 
 // GetBufferedBytes is [channel.State.GetBufferedBytes].
