@@ -9,6 +9,8 @@
 **Fix.** A list of messages now has the latest real time at which the timer clock can have shown a message's time, through all earlier restores. An unknown time matches no age.
 `tx extend` reads each group's lag from a description, computes in real time, and converts the result.
 
+The hour for which a message's ID outlasts its TTL was halved in the same way. It now counts in real time (`TestMessageIDOutlastsItsTTLByAnHourWhileTimersLag`).
+
 **Rejected.** Reporting deadlines in real time. Before the resumption they have none.
 
 **What remains.** A message from the last entry of a backup counts as accepted at the resumption. `ExtendDeadlines` takes a time of the timer clock, as its documentation now says.

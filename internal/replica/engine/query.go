@@ -3,6 +3,7 @@ package engine
 import (
 	"math"
 
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
@@ -123,7 +124,12 @@ func (s *State) GetDeduplicationTimeLimit() int64 { return s.shared.GetDeduplica
 
 // GetReceiptTimeLimit returns the latest time by which message IDs may be expired. An overdue timer may yet extend a TTL.
 func (s *State) GetReceiptTimeLimit() int64 {
-	return min(s.shared.GetDeduplicationTimeLimit(), s.timers.GetFirstTTLTime())
+	limit, margin := min(s.shared.GetDeduplicationTimeLimit(), s.timers.GetFirstTTLTime()), limits.DeduplicationMargin.Microseconds()
+	// The margin after a TTL is real time, also while the timer clock catches up.
+	if earlier := s.GetTime() - margin; s.shared.ConvertLogTime(earlier) < earlier {
+		limit = min(limit, s.shared.ConvertLogTime(earlier)+margin)
+	}
+	return limit
 }
 
 // HasDueTimer reports whether an entry with the given time would use its ControlAllowance.
