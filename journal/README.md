@@ -682,3 +682,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [An empty learner counted as a valid copy](learner-counted-as-a-copy.md)
 - [A leader's slow clock failed exports](export-with-a-slow-clock.md)
 - [Three sentences that seemed to promise less than the fourth release](weaker-sentences-of-the-guarantees.md)
+- [A reply can quote the token of an earlier leader](token-of-an-earlier-leader.md)

@@ -7,3 +7,5 @@
 **Fix.** It counts from the log's time if that is later. Counting from the logical clock was rejected, because each call could then raise it by another day.
 
 **Test.** `TestExportAcceptsTheTimeOfItsGroupDespiteASlowClock`.
+
+`ExtendDeadlines` had the same mistake, by reading: a node that was ten years slow refused every deadline as too distant. The leader now checks that bound in the same way (`TestBoundOfAnExtensionIgnoresASlowClock`).

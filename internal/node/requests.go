@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
@@ -32,7 +31,7 @@ func (s requestService) ResolveRequests(
 func (s requestService) ExtendDeadlines(
 	ctx context.Context, request *reprisev1.ExtendDeadlinesRequest,
 ) (*reprisev1.ExtendDeadlinesResponse, error) {
-	changes, err := validation.ParseDeadlineExtensions(request, server.GetSubject(ctx), time.Now())
+	changes, err := validation.ParseDeadlineExtensions(request, server.GetSubject(ctx))
 	if err != nil {
 		return nil, server.EncodeError(err)
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
@@ -9,6 +10,17 @@ import (
 
 // ExtendDeadlines logs changes, and passes the IDs among them that can no longer commit to done.
 func (s *TransactionService) ExtendDeadlines(changes []*enginepb.DeadlineChange, done func(endedIDs []string, err *request.Error)) {
+	if s.leadership.checkServing() == nil {
+		// The leader's clock may be slow, and the log's time old.
+		limit := max(s.machine.state.GetTime(), s.loop.WallTime().UnixMicro()) + limits.MaxDuration.Microseconds()
+		for index, change := range changes {
+			if change.Deadline > limit {
+				done(nil, request.NewError(request.InvalidArgument, "extensions[%d].deadline_micros: %d is more than MaxDuration = %v ahead",
+					index, change.Deadline, limits.MaxDuration))
+				return
+			}
+		}
+	}
 	proposeInParts(s, changes, s.proposeDeadlineChanges, done)
 }
 

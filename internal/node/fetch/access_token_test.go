@@ -82,6 +82,29 @@ func TestRequestsShareATokenThatNoResultContains(t *testing.T) {
 	})
 }
 
+// Each Client is the leader of one term. The service repeats its first reply, as an idempotent one does.
+func TestKnownIssueReplyQuotesTheTokenOfAnEarlierLeader(t *testing.T) {
+	t.Parallel()
+	settings := (&tokenService{}).newSettings(t)
+	var firstHeader atomic.Pointer[string]
+	var violation error
+	for term := range 2 {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			firstHeader.CompareAndSwap(nil, new(request.Header.Get("Authorization")))
+			writer.WriteHeader(http.StatusPaymentRequired)
+			fmt.Fprint(writer, *firstHeader.Load())
+		}))
+		client := protocolCase{}.startServerWith(t, server, settings)
+		if body := string(expectStatus(t, startFetch(client, "key"), platform.FetchReplied).Body); strings.Contains(body, "access-token-1") {
+			violation = fmt.Errorf("the result of leader %d has the body %q, expected a masked token", term, body)
+			if term == 0 {
+				t.Fatal(violation)
+			}
+		}
+	}
+	testkit.ExpectFailure(t, violation)
+}
+
 func TestTokenIsReplacedAfterItsRejectionOrLifetime(t *testing.T) {
 	t.Parallel()
 	for request, lifetimeSeconds := range map[string]int{"401": 3600, "404": 1} {
