@@ -12,6 +12,8 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/admin/resize"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/node/server/servertest"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -233,6 +235,21 @@ func TestDeployActivatesOnlyAfterStagingEverywhere(t *testing.T) {
 		if id := group.GetActiveDeployment(); id != deployment.ID || len(deployment.Programs) != 1 {
 			t.Errorf("group %d has %q; expected %+v", index, id, deployment)
 		}
+	}
+}
+
+func TestDeploySkipsAGroupThatIsRemovedDuringTheUpload(t *testing.T) {
+	cluster, connection := startCluster(t, servertest.Config{GroupCount: 2})
+	target := resize.NewBalancedTarget(cluster.Topology.GetShardMap(), []int{0}, make([]int, keyspace.ShardCount))
+	target.Epoch = cluster.Topology.GetShardMap().GetEpoch() + 1
+	drained, err := keyspace.DecodeShardMap(target)
+	testkit.RequireNoError(t, err)
+	cluster.Groups[1].SetLeader(platform.NoSlot)
+	defer time.AfterFunc(refusalTimeout, func() { cluster.SetShardMap(drained) }).Stop()
+	deployment, err := connection.Deploy(newTimeoutContext(t, time.Minute), []byte("version 1"))
+	testkit.RequireNoError(t, err)
+	if id := cluster.Groups[0].GetActiveDeployment(); id != deployment.ID {
+		t.Errorf("group 0 has the deployment %q, expected %q", id, deployment.ID)
 	}
 }
 

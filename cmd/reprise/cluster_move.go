@@ -32,7 +32,7 @@ func newClusterMoveCommand() *cobra.Command {
 			if shardErr != nil || groupErr != nil {
 				return fmt.Errorf("SHARD and GROUP are %q, expected two numbers", arguments)
 			}
-			return options.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
+			return options.runOnPresentFormat(command, func(ctx context.Context, cluster *client.Client) error {
 				progress, err := resize.GetProgress(ctx, cluster)
 				if err != nil {
 					return err

@@ -19,12 +19,17 @@ import (
 	"github.com/gendry-freight/reprise/internal/admin/resize"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-const defaultResizeTimeout = 24 * time.Hour
+const (
+	defaultResizeTimeout = 24 * time.Hour
+	// versionQueryTimeout is the delay that a silent node causes.
+	versionQueryTimeout = time.Second
+)
 
 // placementFlags are the flags of the commands that change the target of the shard map.
 type placementFlags struct {
@@ -35,6 +40,22 @@ type placementFlags struct {
 func (f *placementFlags) registerPlacementFlags(flags *pflag.FlagSet) {
 	f.registerFlags(flags, defaultResizeTimeout)
 	flags.BoolVar(&f.skipsWait, "no-wait", false, "return once the moves have begun")
+}
+
+// runOnPresentFormat is runWithClient, except that it refuses a cluster on a bridge.
+func (f *placementFlags) runOnPresentFormat(command *cobra.Command, run func(context.Context, *client.Client) error) error {
+	return f.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
+		queryContext, cancel := context.WithTimeout(ctx, versionQueryTimeout)
+		defer cancel()
+		var version uint32
+		for _, node := range cluster.ListNodeVersions(queryContext) {
+			version = max(version, node.ActiveFormatVersion)
+		}
+		if version != 0 && version < formatversion.Latest {
+			return fmt.Errorf("format version %d is active, which this command does not support; run 'reprise cluster upgrade --to %d' first", version, formatversion.Latest)
+		}
+		return run(ctx, cluster)
+	})
 }
 
 // changePlacement sends request unless it is nil, and prints the resulting progress.
@@ -114,7 +135,7 @@ func (o *clusterResizeOptions) runCommand(command *cobra.Command, hosts []string
 	if !hasGroupCount && (len(hosts) > 0 || len(o.drainedGroups) > 0 || o.isDryRun) {
 		return errors.New("machines, --drain and --dry-run need --groups, the number of groups afterwards")
 	}
-	return o.runWithClient(command, func(ctx context.Context, cluster *client.Client) (err error) {
+	return o.runOnPresentFormat(command, func(ctx context.Context, cluster *client.Client) (err error) {
 		if !hasGroupCount && !o.pauses && !o.resumes {
 			return o.changePlacement(ctx, command, cluster, nil)
 		}

@@ -88,6 +88,13 @@ func loadRecording(t *testing.T, release previousrelease.Release, formatVersion 
 // verifyUpgrade starts the present release on the crashed data directories. Its load loses no reply of the non-idempotent endpoint.
 func verifyUpgrade(w *workspace, recorded *recording, installed installation) {
 	c := w.startRecordedCluster(installed.present, recorded)
+	c.pollUntilNoError(func() error { // The command knows the version only if a node answers within a second.
+		output, err := c.newCommand("cluster", "resize", "--timeout=10s", c.getAddressFlag()).CombinedOutput()
+		if err == nil || !bytes.Contains(output, []byte("run 'reprise cluster upgrade")) {
+			return fmt.Errorf("a resize on the bridge has the error %v and the output %q, expected a refusal that names the upgrade", err, output)
+		}
+		return nil
+	})
 	background := c.newLoad("upgrade", "non-idempotent")
 	background.startClients()
 	c.upgradeFormat()

@@ -83,7 +83,7 @@ func checkRestoreRefusals(t *testing.T, directory, sourceTopologyPath string) {
 		testkit.RequireNoError(t, os.MkdirAll(filepath.Join(dataDirectory, leftover), 0o700))
 	}
 	requireRestore(true, "for node 0/3", directory)
-	requireRestore(false, "is not empty", directory)
+	requireRestore(false, "is not empty: it has the replica of this node", directory)
 	requireCommand(t, false, "it belongs to node 0/3", "restore", "node", directory, "--topology", topologyPath, "--group=0", "--slot=2", "--data-dir", dataDirectory)
 	_, err = os.Stat(filepath.Join(dataDirectory, "consensus", "identity"))
 	testkit.RequireNoError(t, err)

@@ -158,6 +158,9 @@ func FillDataDirectory(
 		if err := removeEmptyReplica(dataDirectory); err != nil {
 			return err
 		}
+		if hasReplica, _ := consensus.HasReplica(disk.OS{}, dataDirectory); hasReplica { // The next check reports an error.
+			return fmt.Errorf("the directory %s is not empty: it has the replica of this node; after a finished restore, start the node", dataDirectory)
+		}
 	}
 	if err := backup.CheckEmptyDirectory(dataDirectory, keptNames...); err != nil {
 		return err

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -22,8 +23,15 @@ const (
 )
 
 // StageDeployment stores executable in one group, which has no effect on transactions.
-func (r *Router) StageDeployment(ctx context.Context, group int, executable []byte) (deployment *reprisev1.Deployment, err error) {
-	err = r.runCall(ctx, call{group: group, timeout: stageTimeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+func (r *Router) StageDeployment(ctx context.Context, group int, executable []byte) (*reprisev1.Deployment, error) {
+	return r.stageInGroup(ctx, group, executable, nil)
+}
+
+// stageInGroup takes call.hasMoved.
+func (r *Router) stageInGroup(
+	ctx context.Context, group int, executable []byte, hasMoved func(*keyspace.ShardMap) bool,
+) (deployment *reprisev1.Deployment, err error) {
+	err = r.runCall(ctx, call{group: group, timeout: stageTimeout, hasMoved: hasMoved, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
 		deployment, err = node.StageDeployment(ctx, executable)
 		return err
 	}})
@@ -55,7 +63,11 @@ func (r *Router) stageInGroups(ctx context.Context, shardMap *keyspace.ShardMap,
 	uploads.SetLimit(max(minConcurrentUploads, uploadWindowBytes/max(1, len(executable))))
 	for _, group := range shardMap.ListGroups() {
 		uploads.Go(func() error {
-			deployments[group], failures[group] = r.StageDeployment(uploadContext, group, executable)
+			isRemoved := func(present *keyspace.ShardMap) bool { return present.IsRemoved(group) }
+			deployments[group], failures[group] = r.stageInGroup(uploadContext, group, executable, isRemoved)
+			if errors.Is(failures[group], ErrShardMoved) {
+				failures[group] = nil
+			}
 			return failures[group]
 		})
 	}
@@ -103,7 +115,9 @@ func (r *Router) deployInGroups(ctx context.Context, shardMap *keyspace.ShardMap
 		return nil, err
 	}
 	failures := CallAllGroups(shardMap, func(group int) (err error) {
-		deployments[group], err = r.ActivateDeployment(ctx, &reprisev1.ActivateDeploymentRequest{Group: uint32(group), Id: id})
+		if !r.GetShardMap().IsRemoved(group) { // Its nodes may have stopped since the start of the upload.
+			deployments[group], err = r.ActivateDeployment(ctx, &reprisev1.ActivateDeploymentRequest{Group: uint32(group), Id: id})
+		}
 		return err
 	})
 	failedGroup := slices.IndexFunc(failures, func(err error) bool { return err != nil })

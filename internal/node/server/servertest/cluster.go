@@ -62,9 +62,10 @@ func NewCluster(t testing.TB, config Config) *Cluster {
 	logger := NewFailingLogger(t)
 	for id, listener := range listeners {
 		node := cluster.Groups[id.Group].Nodes[id.Slot]
-		node.handler = server.New(server.Config{
+		node.server = server.New(server.Config{
 			Self: id, Topology: cluster.Topology, Backend: node, Logger: logger, ForwardTimeout: config.ForwardTimeout,
-		}).Handler()
+		})
+		node.handler = node.server.Handler()
 		servers.Go(func() {
 			if err := server.ServeHandler(t.Context(), listener, node, logger); err != nil {
 				t.Error(err)
@@ -72,6 +73,15 @@ func NewCluster(t testing.TB, config Config) *Cluster {
 		})
 	}
 	return cluster
+}
+
+// SetShardMap changes what the servers report. The groups keep their data.
+func (c *Cluster) SetShardMap(shardMap *keyspace.ShardMap) {
+	for _, group := range c.Groups {
+		for _, node := range group.Nodes {
+			node.server.SetShardMap(shardMap)
+		}
+	}
 }
 
 // NewFailingLogger returns a logger that fails t on any message.
@@ -120,6 +130,7 @@ type Node struct {
 
 	id      platform.NodeID
 	group   *Group
+	server  *server.Server
 	handler http.Handler
 }
 
