@@ -651,6 +651,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A leader's wrong clock defeated the safeguards of a seal](seal-trusted-one-clock.md)
 - [Two uploads to an empty mount point confirmed each other](segments-confirmed-each-other.md)
 - [Commands of the operator waited in vain, or named the wrong cause](commands-beside-a-bridge-or-a-drain.md)
+- [A failed `restore orphans` left a valid, empty list](failed-orphans-left-an-empty-list.md)
 - [`restore orphans` gave a retry's reply to the first attempt](orphan-with-the-wrong-body.md)
 - [An abandoned growth blocked the next one](abandoned-growth-blocked-the-next.md)
 - [Requests for a failed group filled a node's pool](failed-group-fills-the-request-pool.md)

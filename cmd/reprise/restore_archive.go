@@ -3,13 +3,16 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/gendry-freight/reprise/internal/admin/reconcile"
 	"github.com/gendry-freight/reprise/internal/admin/restore"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
 func newRestoreSealCommand() *cobra.Command {
@@ -49,7 +52,7 @@ If the archive continues after the cut, it replays that part to find the aborts,
 }
 
 func newRestoreOrphansCommand() *cobra.Command {
-	var temporaryDirectory string
+	var temporaryDirectory, outputPath string
 	command := &cobra.Command{
 		Use:   "orphans PLAN ENDPOINT",
 		Short: "List the requests that the source may have sent after the archive's cut, as JSON lines",
@@ -60,15 +63,11 @@ Ask the service about each such key and body: add its reply, or delete the line 
 Each line with "dismiss" names a transaction that the source has aborted, and whose requests stay held.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			source, err := restore.OpenPlan(command.Context(), arguments[0])
-			if err == nil {
-				err = source.LoadSeal()
-			}
+			orphans, err := listOrphans(command.Context(), arguments[0], arguments[1], temporaryDirectory)
 			if err != nil {
-				return err
-			}
-			orphans, err := source.ListOrphans(command.Context(), arguments[1], temporaryDirectory)
-			if err != nil {
+				if outputPath == "" { // A release would take an empty file as the statement that nothing was paid.
+					fmt.Fprintln(command.OutOrStdout(), "This is no list, because 'reprise restore orphans' has failed.")
+				}
 				return err
 			}
 			var unansweredCount, abortCount int
@@ -81,11 +80,26 @@ Each line with "dismiss" names a transaction that the source has aborted, and wh
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "Found %d requests, of which %d have no reply, and %d aborted transactions.\n",
 				len(orphans)-abortCount, unansweredCount, abortCount)
-			return printJSONLines(command, orphans)
+			if outputPath == "" {
+				return printJSONLines(command, orphans)
+			}
+			return disk.StreamFileAtomically(disk.OS{}, outputPath, func(output io.Writer) error { return writeJSONLines(output, orphans) })
 		},
 	}
+	command.Flags().StringVar(&outputPath, "output", "", "write the list to `FILE` once it is complete; a killed command leaves a redirection empty")
 	registerTemporaryDirectoryFlag(command, &temporaryDirectory)
 	return command
+}
+
+func listOrphans(ctx context.Context, planPath, endpoint, temporaryDirectory string) ([]reconcile.ProcessedRequest, error) {
+	source, err := restore.OpenPlan(ctx, planPath)
+	if err == nil {
+		err = source.LoadSeal()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return source.ListOrphans(ctx, endpoint, temporaryDirectory)
 }
 
 func registerTemporaryDirectoryFlag(command *cobra.Command, directory *string) {

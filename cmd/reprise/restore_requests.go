@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -20,7 +21,11 @@ import (
 const defaultReleaseTimeout = time.Hour
 
 func printJSONLines[Line any](command *cobra.Command, lines []Line) error {
-	output := bufio.NewWriter(command.OutOrStdout())
+	return writeJSONLines(command.OutOrStdout(), lines)
+}
+
+func writeJSONLines[Line any](destination io.Writer, lines []Line) error {
+	output := bufio.NewWriter(destination)
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	for _, line := range lines {

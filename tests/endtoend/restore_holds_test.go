@@ -268,14 +268,20 @@ func TestOrphansGiveEachProgramTheRecordedReply(t *testing.T) {
 	expected := getResults()
 	d.waitForArchive()
 	d.planRestore("The restore is lossy", "--time", cutTime)
+	listPath, failedListPath := filepath.Join(t.TempDir(), "bank.jsonl"), filepath.Join(t.TempDir(), "failed.jsonl")
+	failedOutput, _ := exec.Command(getNodeExecutable(), "restore", "orphans", d.getPlanPath(), "bank").Output() // The plan is not sealed.
+	d.requireNoError(os.WriteFile(failedListPath, failedOutput, 0o600))
+	requireCommand(t, false, "not sealed", "restore", "orphans", d.getPlanPath(), "bank", "--output", listPath)
+	if _, err := os.Stat(listPath); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the file of a failed command has the error %v, expected %v", err, os.ErrNotExist)
+	}
 	requireCommand(t, true, "reprise restore orphans", "restore", "seal", d.getPlanPath(), "--stop-source")
-	output, err := exec.Command(getNodeExecutable(), "restore", "orphans", d.getPlanPath(), "bank").Output()
-	listPath := filepath.Join(t.TempDir(), "bank.jsonl")
-	d.requireNoError(errors.Join(err, os.WriteFile(listPath, output, 0o600)))
+	requireCommand(t, true, "Found", "restore", "orphans", d.getPlanPath(), "bank", "--output", listPath)
 
 	d.startRestoredCluster()
 	startAll()
 	d.waitForHeldRequests(len(fixedReplies))
+	d.requireCommand(false, "line 1", "restore", "release", "bank", "--alone", "--processed", failedListPath)
 	d.requireCommand(true, fmt.Sprint("booked ", len(fixedReplies), " replies"), "restore", "release", "bank", "--alone", "--processed", listPath)
 	if actual := getResults(); !maps.Equal(actual, expected) || expected["text"] != fixedReplies["text"].body {
 		t.Errorf("the programs have got %q, expected %q as in the source", actual, expected)
