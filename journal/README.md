@@ -342,6 +342,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Duplicates still filled a link below 8 Mbit/s](duplicates-on-slow-links.md)
 - [Executables of earlier SDKs aborted after a payment, and took a job as the price 0](earlier-sdk-aborts-after-payment.md)
 - [A commit's timestamp was below its end time](end-time-above-a-commit-timestamp.md)
+- [A program's message could make a client's a duplicate](receipt-of-a-program-message.md)
 - [A stalled move filled the buffers of healthy groups](stalled-move-retained-publications.md)
 - [Map.Set erased undeclared fields](erased-undeclared-fields.md)
 - [An excluded follower could confirm a failed step](excluded-follower-confirms-failure.md)

@@ -52,6 +52,25 @@ func TestExtendedTTLExtendsDeduplication(t *testing.T) {
 	}
 }
 
+// A receipt would make a client's message with the same ID a duplicate.
+func TestRetainedMessageOfAProgramGetsNoReceipt(t *testing.T) {
+	c := newPlacementCluster(t, 2)
+	c.observeResult = func(result *Result) {
+		if receipts := result.Block.Messages; len(receipts) > 0 {
+			t.Errorf("the history has the receipts %v, expected none", receipts)
+		}
+	}
+	id := c.runBody(0, func(tx *reprise.Tx) error {
+		tx.Sleep(2 * limits.DefaultMessageTTL)
+		return newReceiverBody(keyspace.Channel, tx.ID(), time.Second, "sender")(tx)
+	})
+	c.runBody(0, newSenderBody(keyspace.Channel, id, "sender"))
+	c.requestMoves(map[int]int{keyspace.GetTransactionShard(id): 1})
+	c.advanceTime(time.Second)
+	c.advanceTime(3 * limits.DefaultMessageTTL)
+	c.requireOutcome(id, "committed")
+}
+
 func TestDefaultTTLOutlastsATransactionThatWaitsOnAnyKey(t *testing.T) {
 	const day = 24 * time.Hour
 	runForEachKey(t, func(c *cluster, id string, input waitInput) {

@@ -1395,7 +1395,9 @@ type MessageContent struct {
 	// The key is the ID of the only transaction that can receive the message. Its TTL counts as a default one.
 	HasRecipient bool `protobuf:"varint,6,opt,name=has_recipient,json=hasRecipient,proto3" json:"has_recipient,omitempty"`
 	// In a copy and after a move: the reference of the group that has accepted it, and of its sequence or publication sequence there.
-	Origin        uint64 `protobuf:"varint,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin uint64 `protobuf:"varint,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	// A program has sent it, so its ID gets no receipt. Format versions up to 5 have not stored that.
+	IsFromProgram bool `protobuf:"varint,8,opt,name=is_from_program,json=isFromProgram,proto3" json:"is_from_program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1477,6 +1479,13 @@ func (x *MessageContent) GetOrigin() uint64 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *MessageContent) GetIsFromProgram() bool {
+	if x != nil {
+		return x.IsFromProgram
+	}
+	return false
 }
 
 // Chunk is a unit of the ordered stream from one group to another.
@@ -2619,7 +2628,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\tconsumers\x18\x03 \x01(\rR\tconsumers\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12%\n" +
 	"\x0econtent_digest\x18\x05 \x01(\x06R\rcontentDigest\x121\n" +
-	"\x14publication_sequence\x18\x06 \x01(\x04R\x13publicationSequence\"\xe8\x01\n" +
+	"\x14publication_sequence\x18\x06 \x01(\x04R\x13publicationSequence\"\x90\x02\n" +
 	"\x0eMessageContent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2629,7 +2638,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"attributes\x18\x05 \x03(\v2\x1d.reprise.program.v1.AttributeR\n" +
 	"attributes\x12#\n" +
 	"\rhas_recipient\x18\x06 \x01(\bR\fhasRecipient\x12\x16\n" +
-	"\x06origin\x18\a \x01(\x04R\x06origin\"S\n" +
+	"\x06origin\x18\a \x01(\x04R\x06origin\x12&\n" +
+	"\x0fis_from_program\x18\b \x01(\bR\risFromProgram\"S\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +

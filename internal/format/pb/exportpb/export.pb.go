@@ -1218,7 +1218,8 @@ type Message struct {
 	IsCopy              bool   `protobuf:"varint,16,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	HasRecipient        bool   `protobuf:"varint,120,opt,name=has_recipient,json=hasRecipient,proto3" json:"has_recipient,omitempty"`
 	// As in reprise.engine.v1.MessageContent. Zero if the owner has accepted it.
-	Origin uint64 `protobuf:"varint,121,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin        uint64 `protobuf:"varint,121,opt,name=origin,proto3" json:"origin,omitempty"`
+	IsFromProgram bool   `protobuf:"varint,122,opt,name=is_from_program,json=isFromProgram,proto3" json:"is_from_program,omitempty"`
 	// As in reprise.engine.v1.StoredMessage.
 	ReturnTime          int64 `protobuf:"varint,100,opt,name=return_time,json=returnTime,proto3" json:"return_time,omitempty"`
 	OriginExpiryTime    int64 `protobuf:"varint,101,opt,name=origin_expiry_time,json=originExpiryTime,proto3" json:"origin_expiry_time,omitempty"`
@@ -1381,6 +1382,13 @@ func (x *Message) GetOrigin() uint64 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *Message) GetIsFromProgram() bool {
+	if x != nil {
+		return x.IsFromProgram
+	}
+	return false
 }
 
 func (x *Message) GetReturnTime() int64 {
@@ -3707,7 +3715,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0eQuarantinedKey\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12*\n" +
 	"\x0einitial_amount\x18d \x01(\x03H\x00R\rinitialAmount\x88\x01\x01B\x11\n" +
-	"\x0f_initial_amount\"\xf5\x05\n" +
+	"\x0f_initial_amount\"\x9d\x06\n" +
 	"\aMessage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x0e\n" +
@@ -3732,7 +3740,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x14publication_sequence\x18\x0f \x01(\x04R\x13publicationSequence\x12\x17\n" +
 	"\ais_copy\x18\x10 \x01(\bR\x06isCopy\x12#\n" +
 	"\rhas_recipient\x18x \x01(\bR\fhasRecipient\x12\x16\n" +
-	"\x06origin\x18y \x01(\x04R\x06origin\x12\x1f\n" +
+	"\x06origin\x18y \x01(\x04R\x06origin\x12&\n" +
+	"\x0fis_from_program\x18z \x01(\bR\risFromProgram\x12\x1f\n" +
 	"\vreturn_time\x18d \x01(\x03R\n" +
 	"returnTime\x12,\n" +
 	"\x12origin_expiry_time\x18e \x01(\x03R\x10originExpiryTime\x122\n" +

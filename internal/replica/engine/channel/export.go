@@ -50,7 +50,7 @@ func (s *State) exportMessage(e *core.Exporter, m *StoredMessage) {
 		Sequence: m.Number, Address: content.Address, Id: content.Id, Sender: content.Sender, Payload: content.Payload,
 		AcceptTime: m.AcceptTime, ExpiryTime: m.ExpiryTime, ExpiryMonotonicTime: s.timers.GetMonotonicTime(timers.Message, 0, m.Number),
 		HasDefaultTtl: m.HasDefaultTtl, IsListed: m.Listed, IsCopy: m.isCopy(), HasRecipient: m.Content.HasRecipient, Origin: content.Origin,
-		RemainingCount: m.RemainingCount, HeldCount: m.HeldCount, ConsumerCount: m.ConsumerCount,
+		RemainingCount: m.RemainingCount, HeldCount: m.HeldCount, ConsumerCount: m.ConsumerCount, IsFromProgram: content.IsFromProgram,
 		ReturnTime: m.ReturnTime, OriginExpiryTime: m.OriginExpiryTime, OriginMonotonicTime: m.OriginMonotonicTime,
 	}
 	if progress.IsTopic(content.Address) {
@@ -94,7 +94,9 @@ func (s *State) ExportSubscribers(e *core.Exporter) {
 // ImportMessage adds a message or a copy, and wakes no waiter.
 func (s *State) ImportMessage(row *exportpb.Message) {
 	m := s.messages.CreateRecord(row.Sequence)
-	m.Content = &enginepb.MessageContent{Address: row.Address, Id: row.Id, Sender: row.Sender, Payload: row.Payload, HasRecipient: row.HasRecipient, Origin: row.Origin}
+	m.Content = &enginepb.MessageContent{
+		Address: row.Address, Id: row.Id, Sender: row.Sender, Payload: row.Payload, HasRecipient: row.HasRecipient, Origin: row.Origin, IsFromProgram: row.IsFromProgram,
+	}
 	for _, attribute := range row.Attributes {
 		m.Content.Attributes = append(m.Content.Attributes, &programpb.Attribute{Name: attribute.Name, Value: attribute.Value})
 	}

@@ -173,7 +173,7 @@ func (s *State) acceptEffectMessage(e *progress.Effect, m *StoredMessage, age in
 	details := e.DecodeDetails()
 	s.acceptMessage(&enginepb.MessageContent{
 		Address: e.Address, Id: details.Id, Sender: details.Sender, Payload: details.Value,
-		Attributes: details.Attributes,
+		Attributes: details.Attributes, IsFromProgram: true,
 	}, details.Duration, age, details.Consumers, m)
 }
 

@@ -23,7 +23,7 @@ func addOrigin(content *enginepb.MessageContent, owner int, sequence uint64) *en
 	}
 	return &enginepb.MessageContent{
 		Address: content.Address, Id: content.Id, Sender: content.Sender, Payload: content.Payload, Attributes: content.Attributes,
-		HasRecipient: content.HasRecipient, Origin: core.NewReference(owner, sequence),
+		HasRecipient: content.HasRecipient, IsFromProgram: content.IsFromProgram, Origin: core.NewReference(owner, sequence),
 	}
 }
 

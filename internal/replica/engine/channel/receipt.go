@@ -16,10 +16,10 @@ import (
 // maxRenewalDelay is how long after its ExpiryTime a message may stay without a renewal.
 const maxRenewalDelay = limits.DeduplicationMargin / 4
 
-// renewReceipt extends the deduplication of the ID of m, and returns the new expiry time.
+// renewReceipt extends the deduplication of the ID of m if a client has sent it, and returns the new expiry time.
 func (s *State) renewReceipt(m *StoredMessage) (expiryTime int64) {
 	expiryTime = s.Root.Time + RecipientQueryInterval.Microseconds()
-	if !m.isCopy() {
+	if !m.isCopy() && !m.Content.IsFromProgram {
 		s.ChargePayloadHash(len(m.Content.Payload))
 		digest, contentDigest := deduplication.HashMessageID(m.Content), deduplication.HashMessage(&enginepb.Message{Content: m.Content, Consumers: m.ConsumerCount})
 		s.History.AddReceipt(m.Content.Address, digest[:], contentDigest, expiryTime)
