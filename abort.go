@@ -35,7 +35,7 @@ type FollowUp struct {
 // The follow-up lasts, also across [Tx.Continue], until a later call or [Tx.ContinueWithFollowUp] replaces it. It
 // permits aborts only in the stage that calls StartOnAbort. If the first recorded call of the next stage is StartOnAbort too,
 // that call replaces it already at the commit, so no abort in between compensates the committed stage, unless the next
-// stage fails before that call.
+// stage fails in its first step, also in a branch.
 //
 // The follow-up runs on this transaction's deployment and with its labels, under an ID that the outcome names. That ID begins
 // with the first 192 bytes of this transaction's and ends with ".reprise-abort." and a number, as no other ID may. The follow-up

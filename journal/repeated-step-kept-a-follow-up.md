@@ -11,7 +11,7 @@ that stage does not commit, and its follow-up is the right one. Only a failure i
 
 **Rejected.** Delaying each abort until the next stage's first step would make `Terminate` wait for a paused deployment. Choosing the follow-up after the abort would need its program, timeout and reservations to change after its start.
 
-**Limit.** A next stage that exhausts two workers before its `StartOnAbort` has the inherited follow-up, as after a panic there. That is the documented rule, and `ContinueWithFollowUp` avoids it.
+**Limit.** A next stage that exhausts two workers in its first step, also in a branch beside its `StartOnAbort`, has the inherited follow-up, as after a panic there. That is the documented rule, and `ContinueWithFollowUp` avoids it.
 
 **Cost.** An isolated worker collects its garbage before the look-ahead. A step with a follow-up loses its accidental second chance.
 

@@ -50,7 +50,7 @@ func TestFailedStepLeavesNoFollowUpOfACommittedStage(t *testing.T) {
 	}{
 		"no failure":             {nil, 2, true},
 		"failure of first stage": {&enginepb.Failure{Code: abortcode.CPULimit}, 1, false},
-		// The second stage has failed before its call of StartOnAbort.
+		// The second stage has failed in its first step, which therefore names no follow-up.
 		"failure of second stage": {&enginepb.Failure{Code: abortcode.CPULimit, Message: programtext.LookAheadSuffix}, 1, true},
 	} {
 		if stage, hasCommitted := findCompensatedStage(t, test.failure); stage != test.compensatedStage || hasCommitted != test.isCommitExpected {
