@@ -32,3 +32,8 @@ One trial each with both fixes: `partition` recovered in 30.9 s with an unaffect
 **Cost.** A burst from a group whose stream was flowing no longer yields at its receiver. The sender paces it.
 
 **Tests.** `TestOnlyAnInterruptedStreamHasABacklog` and `TestEntryWithOneStepPerCommandIsNoBurst`. On real processes the bug needs 20 busy cores.
+
+## A leader whose workers are stopped
+
+A tester saw no commit for 21 s. With the workers stopped once, the next commit took 3.2 s, which is their heartbeat's timeout. It took 23.6 s only while each new worker was stopped too, until the timeout of its start.
+No answer was wrong, so that stays.
