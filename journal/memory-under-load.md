@@ -6,7 +6,7 @@ The benchmark reported 201-356 bytes against 113-158, and a peak of 19-21 GB aga
 
 | One group, one run each | Fourth release | This one |
 |---|---|---|
-| Anonymous memory of five nodes after a load of 1.5 million | 3.5 GiB | 3.5 GiB |
+| Anonymous memory of five nodes after a load of 1.5 million | 3.4 GiB | 3.4 GiB |
 | Their mapped files, in the trial | 0.2 GiB after the load | 2.7 GiB |
 | Growth of a node's heap after a collection, for 1 million | 141-181 MiB | 120-156 MiB |
 
