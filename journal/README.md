@@ -449,6 +449,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A paused deployment's code still decided outcomes](paused-code.md)
 - [The plan for a restored source named too late a start of the lists](plan-of-an-unreleased-restore.md)
 - [Certificates from a fast clock could not be replaced](postdated-certificate.md)
+- [An aborted move made a sleep late by its margin](postponed-sleep-kept-its-margin.md)
 - [A prepared counter blocked reads during an unrelated outage](prepared-counter-blocks-reads.md)
 - [A program's message outlived its TTL](program-message-outlives-ttl.md)
 - [The promise check lacked held timers, retention and overload](promise-check-held-timers-retention-overload.md)

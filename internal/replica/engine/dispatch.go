@@ -239,7 +239,10 @@ func (s *State) removeTimerMargin(timer timers.Timer) (ordinaryTime int64) {
 	case timers.Deadline:
 		s.home.RemoveDeadlineMargin(timer.Subject)
 	case timers.Operation, timers.Sleep:
-		return s.home.FindTransaction(timer.Subject).FindPending(timer.GetOperationID()).TimeoutTime
+		// A timer that a move has postponed can outlast its transaction.
+		if t := s.home.FindTransaction(timer.Subject); t != nil {
+			return t.FindPending(timer.GetOperationID()).GetTimeoutTime()
+		}
 	case timers.Wait:
 		return s.holds.FindParticipation(timer.Subject).FindHold(timer.GetOperationID()).TimeoutTime
 	case timers.Message:

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -60,5 +61,35 @@ func TestCommitTimestampExceedsTheEndTimeDuringAMove(t *testing.T) {
 			c.runRound()
 		}
 		c.finishMoves()
+	}
+}
+
+// A sleep has a margin of two hours, and its monotonic timer is due while a move has frozen the transaction.
+func TestSleepWithMarginEndsAfterAMove(t *testing.T) {
+	const duration, margin = time.Minute, 2 * time.Hour
+	for _, isAborted := range []bool{false, true} {
+		c := newPlacementCluster(t, 2)
+		entryMargin := margin
+		c.modifyEntries(func(_ *State, entry *enginepb.Entry) { entry.LatestTime = entry.Time + entryMargin.Microseconds() })
+		id := c.runBody(0, func(tx *reprise.Tx) error { tx.Sleep(duration); return nil })
+		entryMargin = 0
+		number, _ := c.states[0].home.FindTransactionNumber(id)
+		for c.requestMoves(map[int]int{keyspace.GetTransactionShard(id): 1}); !c.states[0].home.IsFrozen(number); c.runRound() {
+			if !c.hasUnfinishedMove() {
+				t.Fatalf("the move has not frozen %s", id)
+			}
+			c.time += second / 100
+		}
+		c.isCutOff[1] = isAborted
+		c.next[0].ElapsedTime = duration.Microseconds()
+		c.runRound()
+		c.advanceTime(5 * time.Second)
+		c.finishMoves()
+		if isMoved := c.getShardMap().GetHome(id) == 1; isMoved == isAborted {
+			t.Fatalf("with isAborted = %v, the home of %s is group %d", isAborted, id, c.getShardMap().GetHome(id))
+		}
+		c.next[1].ElapsedTime = duration.Microseconds()
+		c.runUntilIdle()
+		c.requireOutcome(id, "committed")
 	}
 }

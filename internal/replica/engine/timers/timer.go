@@ -195,10 +195,13 @@ func (s *State) ConvertCutoffs(convertSubject func(Timer)) {
 // Postpone keeps a timer that is due until ResumePostponed.
 func (s *State) Postpone(timer Timer) { s.postponed.Insert(timer) }
 
-// ResumePostponed sets the arguments of Postpone again.
+// ResumePostponed sets the arguments of Postpone again. One that its monotonic timer has fired needs that timer again too.
 func (s *State) ResumePostponed() {
 	for timer := range s.postponed.Scan {
 		s.Insert(timer)
+		if timer.GetKind().getQueue() < queueRetries && timer.GetTime() > s.GetTimerTime() {
+			s.InsertMonotonicTimer(timer, 0)
+		}
 	}
 	s.postponed.Clear()
 }
