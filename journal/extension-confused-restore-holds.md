@@ -16,7 +16,7 @@ Only the finder's case, which needs the fourth release's executables, covers tha
 The first fix forgot a deadline that a paid transaction had missed before the cut, once an operator extended it in the restored cluster. An independent test found that; `TestRestoreHoldsAnOverdueTransactionAfterAnExtension` shows it. After a move it was forgotten once more; only the finder's case covers that.
 
 **Remains.** An expired transaction can still commit a transfer in the ledger, or pay through a child. A backup does not show whether its proof was in time in the source, and then it must do so.
-A deadline that fell into the downtime, and was then extended, causes a hold in a second lossy restore. That hold is needless, and loses nothing.
+A deadline that fell into the downtime, and was extended before the release, causes a hold in a second lossy restore. That hold is needless, and loses nothing.
 
 **Tests.** `TestRestoreHoldsByTheDeadlineThatTheSourceHasHad`, on real processes. `TestMovedTransactionKeepsItsEarliestDeadline` had required the wrong rule, for an extension without any restore.
 It now extends an overdue deadline in a restored cluster, with the same assertions.

@@ -11,6 +11,9 @@ Without a release, the resumption bounds the stop. A clock that stood still in t
 
 Converting the stop time instead needs no loop, but fails for a chain: one maximum cannot stand for a time on each clock.
 
-**Cost.** None in a cluster that was restored at most once.
+**What that missed.** An independent test, by a model, extended a deadline in time while the timers lagged, and the next restore still held its payment. A replaced deadline was kept if it preceded the real time.
+It is now kept only if a source may have reached it: by the release's stop time, or before the release by the resumption. `TestDeadlineThatWasExtendedInTimeCausesNoHoldInALaterRestore` shows it.
+
+**Cost.** None in a cluster that was never restored.
 
 **Test.** `TestRestoreOfLaggingTimersHoldsOnlyExpiredTransactions`, and the finder's case on real processes, which takes 70 s.

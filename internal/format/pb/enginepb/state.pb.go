@@ -1262,7 +1262,7 @@ type DeadlineExtension struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Sequence         uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PreviousDeadline int64                  `protobuf:"varint,2,opt,name=previous_deadline,json=previousDeadline,proto3" json:"previous_deadline,omitempty"`
-	// A restored group has replaced previous_deadline only after that time, so its source may have reached it.
+	// A restored group has replaced previous_deadline, which its source may have reached.
 	WasOverdueAfterRestore bool `protobuf:"varint,3,opt,name=was_overdue_after_restore,json=wasOverdueAfterRestore,proto3" json:"was_overdue_after_restore,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache

@@ -133,7 +133,7 @@ func (s *State) moveDeadline(t *Transaction, deadline int64) {
 		deadline++ // Scans need distinct positions.
 	}
 	extension := &enginepb.DeadlineExtension{Sequence: s.TakeSequence(), PreviousDeadline: t.GetDeadline()}
-	extension.WasOverdueAfterRestore = s.Root.Restoration != nil && t.GetDeadline() <= s.Root.Time
+	extension.WasOverdueAfterRestore = s.restoration.MayHaveExpiredInSource(t.StartTime, t.GetDeadline())
 	t.DeadlineExtensions = append(t.DeadlineExtensions, extension)
 	s.setDuration(t, deadline-t.StartTime)
 	s.extensions.updatePosition(tables.Insert, t, extension)

@@ -14,6 +14,12 @@ func (s *State) HasSourceReached(expiryTime int64) bool {
 	return expiryTime != 0 && expiryTime <= s.Root.Restoration.GetSourceStopTime()
 }
 
+// MayHaveExpiredInSource reports whether HasSourceReached is true for a deadline, or may become so by an unfinished release.
+func (s *State) MayHaveExpiredInSource(startTime, deadline int64) bool {
+	latest := s.Root.Restoration
+	return latest != nil && s.GetExpiryTime(startTime, deadline) <= min(s.Root.Time, s.getLatestStopTime(len(latest.Predecessors)))
+}
+
 // GetExpiryTime returns the first log time at which any source may have reached the deadline of a transaction. A stopped timer
 // clock can put deadline before startTime, but a source that had stopped by then has not run this transaction.
 func (s *State) GetExpiryTime(startTime, deadline int64) int64 {
@@ -47,12 +53,13 @@ func (s *State) FindRepeatedStartExpiryTime(startTime, firstDeadline int64) (exp
 	return 0, false
 }
 
-// getLatestStopTime returns an upper bound of the time at which the source of the earlier restore with index has stopped.
+// getLatestStopTime returns an upper bound of the time at which the source of the restore with index has stopped.
 func (s *State) getLatestStopTime(index int) int64 {
-	if earlier := s.Root.Restoration.Predecessors[index]; earlier.IsExact || earlier.SourceStopTime >= earlier.CutTime {
-		return earlier.SourceStopTime
+	r := s.getRestorations()[index]
+	if len(r.HeldEndpoints) == 0 && (r.IsExact || r.SourceStopTime >= r.CutTime) {
+		return r.SourceStopTime
 	}
-	return s.getNextResumptionTime(index) // No release has logged it.
+	return max(r.SourceStopTime, s.getNextResumptionTime(index)) // A further release may log it.
 }
 
 // getNextResumptionTime returns math.MaxInt64 if the timers have stood still since the restore with index.
