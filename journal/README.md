@@ -675,6 +675,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A move aborted a parent whose new group had forgotten its fallback](moved-parent-lost-its-fallback.md)
 - [A delayed attempt of a deployment undid a rollback](delayed-activation-undid-a-rollback.md)
 - [The bridge accepts a program of the new SDK](bridge-accepts-new-sdk.md)
+- [A test relied on a second mapping under a data limit](data-limit-passes-one-mapping.md)
 - [Children paid on a paused deployment](paused-fallback-ran.md)
 - [The archive lacked the executable of a removed deployment](archive-lacked-removed-executable.md)
 - [A commit's timestamp was below its end time](timestamp-below-end-time.md)

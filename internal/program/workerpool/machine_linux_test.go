@@ -32,8 +32,9 @@ func TestShortageOfMemoryFailsOnlyTasksAboveTheLimit(t *testing.T) {
 	t.Parallel()
 	const addressSpaceLimit, dataLimit = "-v 1500000", "-d 200000"
 	h := newHarness(t, stableConfig)
-	for _, arguments := range []string{addressSpaceLimit, dataLimit} {
-		result, err := h.executeUnderUlimit(arguments, h.newTask("allocate", faultyInput{Text: "480"}))
+	// Linux lets one mapping of reserved addresses exceed the data limit, and refuses only the next one.
+	for arguments, program := range map[string]string{addressSpaceLimit: "allocate", dataLimit: "allocate-halves"} {
+		result, err := h.executeUnderUlimit(arguments, h.newTask(program, faultyInput{Text: "480"}))
 		if !errors.Is(err, platform.ErrMachineFault) || !strings.Contains(err.Error(), " memory") {
 			t.Errorf("ulimit %s: 480 MiB give the result %v and the error %v, expected a machine fault",
 				arguments, result, err)

@@ -106,6 +106,11 @@ var behaviors = map[string]func(input) string{
 		time.Sleep(20 * time.Millisecond)
 		return in.Text
 	},
+	"allocate-halves": func(in input) string {
+		mebibytes, _ := strconv.Atoi(in.Text)
+		retained = [][]byte{make([]byte, mebibytes<<19), make([]byte, mebibytes<<19)}
+		return in.Text
+	},
 	// collect-without-memory makes the collector extend its queue of spans while the kernel refuses every new mapping.
 	"collect-without-memory": func(input) string {
 		runtime.GC() // It starts the collector's goroutines and threads.
