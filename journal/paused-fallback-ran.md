@@ -10,6 +10,9 @@
 **Fix.** A pause copies the deployment to those groups, and pauses it there. No group removes a paused deployment by itself, so none copies it later.
 Copying the flag with the executable was rejected: a `resume` during the copy would miss that group.
 
+A second independent test, by a model, found that an added group still paid: a move omitted the deployments that its source had only copied. It now carries the paused ones
+(`TestMoveCarriesThePauseOfADeploymentThatItsSourceHasOnlyCopied`).
+
 **Cost.** The pause of an old release transfers its executable to the groups that lack it. The other groups are paused first.
 
 **Test.** `TestChildWaitsOnAPausedFallbackThatItsGroupHadRemoved`. `TestRollbackAbortsNoParent` now removes its deployment after the pause instead of before, so that it still has a group without it.

@@ -6,8 +6,11 @@
 
 **Cause.** During a move, every group kept every expired publication, in case a moving waiter needed it. Only the source can end a move.
 
-**Fix.** An owner keeps them only on the keys to which the source subscribes, and only the source and the target keep copies.
+**Fix.** A healthy group keeps them only on keys on which some group waits.
 
-**What remains.** The target also keeps the copies of its own subscriptions, because it does not store which of them the source has named.
+**A regression.** The first version kept them only for the waits of the source, and copies only in the source and the target. The random test of moves passed. An independent test, by a model, then showed that 44 of 215 waiters
+in a third group missed a publication: a move also diverts the answers to a transaction that only has a reservation in its shards.
 
-**Test.** `TestStalledMoveRetainsOnlyThePublicationsOfItsWaiters`, in the engine. The finder's script on real processes passes too.
+**What remains.** A key with a waiter and many publications can still fill a buffer during that outage. The manual says so.
+
+**Tests.** `TestStalledMoveRetainsOnlyThePublicationsOfItsWaiters` and `TestWaiterOfAThirdGroupGetsAPublicationThatExpiresDuringAMove`, in the engine.

@@ -55,3 +55,20 @@ func TestMovedParentKeepsItsFallbackAfterRollbacks(t *testing.T) {
 func TestKnownIssueMovedParentLosesAnOldFallback(t *testing.T) {
 	testkit.ExpectFailure(t, checkFallbackOfMovedParent(t, 2*catalog.RetainedActivationCount))
 }
+
+func TestMoveCarriesThePauseOfADeploymentThatItsSourceHasOnlyCopied(t *testing.T) {
+	c, digest := newPlacementCluster(t, 2), []byte("copy")
+	for _, entry := range c.next {
+		entry.DeploymentChanges = append(entry.DeploymentChanges, &enginepb.DeploymentChange{Digest: digest, Manifest: &programpb.Manifest{Programs: []string{"child"}}})
+	}
+	c.next[0].DeploymentChanges = append(c.next[0].DeploymentChanges, &enginepb.DeploymentChange{Digest: digest, Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_PAUSE})
+	c.runUntilIdle()
+	c.requestMoves(map[int]int{keyspace.GetTransactionShard(c.findKey("key", 0)): 1})
+	c.runUntilIdle()
+	// The target's leader would report this once a majority stores the executable.
+	c.next[1].HandoverUpdates = []*enginepb.HandoverUpdate{{StoredDigests: c.states[1].GetHandover().GetRequiredDigests()}}
+	c.advanceTime(time.Minute)
+	if target := c.states[1].catalog; !target.IsPaused(target.FindDeployment(digest)) {
+		t.Error("the target has not paused the deployment")
+	}
+}

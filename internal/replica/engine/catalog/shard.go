@@ -14,7 +14,7 @@ import (
 func (s *State) DescribeCatalog() *exportpb.Header {
 	header := &exportpb.Header{MapFields: s.Root.MapFields}
 	for _, d := range s.Root.Deployments {
-		if d.Activation != 0 || d.OpenTransactionCount > 0 || s.mayHaveRetainedOutcome(d) || s.MayBeFallback(d) {
+		if d.Activation != 0 || d.OpenTransactionCount > 0 || s.mayHaveRetainedOutcome(d) || s.MayBeFallback(d) || d.Paused {
 			header.Deployments = append(header.Deployments, &exportpb.Deployment{
 				Number: d.Number, Digest: d.Digest, IsPaused: d.Paused, LastOutcomeTime: d.LastOutcomeTime,
 			})

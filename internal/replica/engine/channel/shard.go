@@ -137,19 +137,14 @@ func (s *State) SubscribeForMove(address []byte) {
 	s.removeSubscriptionWaiter(address)
 }
 
-// awaitsMovingWaiters reports whether the expired message m is a publication that must outlast a move, because a waiter of the
-// source may get it in the target. The move lasts for as long as its source has no majority, so other keys must not wait.
+// awaitsMovingWaiters reports whether the expired message m is a publication that must outlast a move, which may freeze a wait
+// of any group on its key. The move lasts for as long as its source has no majority, so keys without a wait keep nothing.
 func (s *State) awaitsMovingWaiters(m *StoredMessage) bool {
 	if s.GetMovePhase() < core.MoveDraining || !progress.IsTopic(m.Content.Address) {
 		return false
 	}
-	source := s.GetMove().Source
-	if m.isCopy() {
-		return s.Group == int(source) || s.IsMoveTarget(s.Group)
-	}
-	var list enginepb.Subscribers
-	return s.Group == int(source) || s.subscribers.Read(m.Content.Address, &list) &&
-		slices.ContainsFunc(list.Subscribers, func(subscriber *enginepb.Subscriber) bool { return subscriber.Group == source })
+	_, waiterCount := s.waiters.byAddress.GetFirst(s.HashAddress(m.Content.Address))
+	return m.isCopy() || s.Group == int(s.GetMove().Source) || waiterCount > 0 || s.subscribers.Read(m.Content.Address, &enginepb.Subscribers{})
 }
 
 // inheritTopicWait returns the times of h for a topic key that has moved to owner since h began. No move visits the waiters
