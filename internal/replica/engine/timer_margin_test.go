@@ -59,6 +59,27 @@ func TestEarlierOfAfterAndUntilWinsWithinTheMargin(t *testing.T) {
 	}
 }
 
+// The timer clock lags after a restore, so it has not reached the log time of the cutoff when that ends the wait.
+func TestUntilPrecedesALaterAfterWhileTimersLag(t *testing.T) {
+	for owner := range 2 {
+		c := newPlacementCluster(t, 2)
+		c.runUntilIdle()
+		for _, state := range c.states {
+			state.MarkRestored(RestoreOptions{BackupID: "backup", BackupTime: c.time})
+		}
+		c.advanceTime(24 * time.Hour)
+		c.next[0].RestoreUpdates = []*enginepb.RestoreUpdate{{ResumesTimers: true}}
+		c.advanceTime(time.Minute)
+		c.addTimerMargin(0, time.Hour)
+		until := reprise.Until(time.UnixMicro(c.time).Add(5 * time.Second))
+		id := c.runBody(0, func(tx *reprise.Tx) error {
+			return reprise.Errorf(fmt.Sprint("case_", tx.Select(reprise.After(time.Hour), until, orderChannel.Key(c.findKey("key", owner)))), "the wait has ended")
+		})
+		c.advanceTime(6 * time.Second)
+		c.requireOutcome(id, "case_1")
+	}
+}
+
 // The owner's timers are late, so the wait is issued between the end of the TTL and the firing of its monotonic timer.
 func TestLateMonotonicTimerRevivesNoMessage(t *testing.T) {
 	const ttl = 10 * time.Second

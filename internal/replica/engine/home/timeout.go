@@ -134,6 +134,9 @@ func (s *State) handleTimeout(t *Transaction, pending *enginepb.PendingOperation
 	timeout := s.getLocalTimeout(pending)
 	timeout.Time = s.ConvertMarkedCutoff(timeout.Time)
 	if s.GetDelay(timeout) <= 0 && (owner == s.Group || len(t.Pending) == 1) {
+		if s.GetTimerTime() >= timeout.Time {
+			pending.MonotonicTimeoutTime = 0 // recordTimeout cannot tell that, because a cutoff is still a log time here.
+		}
 		s.recordTimeout(t, pending, "")
 		return
 	}
