@@ -40,10 +40,12 @@ func (l *attemptLogs) endClaim(t *transaction, operation uint32, isLost bool) {
 }
 
 // checkUnresolvedCauses requires a cause in the log for each request by which the state machine may delay an abort of t.
-func (c *Checker) checkUnresolvedCauses(t *transaction, stored *engine.Transaction) {
+func (c *Checker) checkUnresolvedCauses(g *groupLog, t *transaction, stored *engine.Transaction) {
 	for _, pending := range stored.Pending {
 		attempts := c.attempts.byOperation[attemptKey{t, pending.Id}]
-		if engine.IsUnresolved(pending) && (attempts == nil || !attempts.isClaimed && !attempts.hasLostAttempt) {
+		// A move defers the command that ends the claim of a frozen transaction.
+		isEndDeferred := pending.Claimed && g.claimants[stored.Number] == t && g.state.IsIDFrozen(t.id)
+		if engine.IsUnresolved(pending) && (attempts == nil || !attempts.isClaimed && !attempts.hasLostAttempt && !isEndDeferred) {
 			Fail(CheckFetch, "operation %d of transaction %q counts as unresolved, but has neither a claim nor a lost attempt", pending.Id, t.id)
 		}
 	}

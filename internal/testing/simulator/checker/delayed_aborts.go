@@ -19,7 +19,7 @@ func (c *Checker) markOverdueTransactions(g *groupLog) {
 		}
 		t.isOverdue, t.hasRequestAtDeadline = true, t.hasClaim && mayHaveProcessedRequest(t.findOpen(g.state))
 		if t.hasRequestAtDeadline {
-			c.checkUnresolvedCauses(t, t.findOpen(g.state))
+			c.checkUnresolvedCauses(g, t, t.findOpen(g.state))
 			c.countEvent("deadline after a request with effects")
 		}
 	}

@@ -287,7 +287,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 		} else if stored := g.state.FindTransaction(step.Transaction); stored != nil && stored.Ending == nil {
 			t := c.transactions[stored.Id]
 			c.addOperations(t, step, timerStart)
-			c.checkUnresolvedCauses(t, stored)
+			c.checkUnresolvedCauses(g, t, stored)
 			t.hasHeldPanic = t.isHeldPanic(stored, entry, step)
 		} else {
 			c.countEvent("voided step")

@@ -245,7 +245,7 @@ func (c *Checker) checkDeadlines(g *groupLog, entry *enginepb.Entry) {
 			continue
 		}
 		stored := t.findOpen(g.state)
-		c.checkUnresolvedCauses(t, stored)
+		c.checkUnresolvedCauses(g, t, stored)
 		awaitsLease := mayAwaitLease && slices.Contains(entry.DeferredDeadlines, stored.Number) && slices.ContainsFunc(stored.Pending, engine.IsFetch)
 		if awaitsLease || stored.Phase == enginepb.Phase_PHASE_ABORTING || t.mayExceedDeadline(stored) || g.state.IsIDFrozen(t.id) {
 			continue
