@@ -15,7 +15,17 @@ A request carries the priority to other groups, and deferred answers and fetches
 A first version still stalled after 342 of the 3,800: each step left a dead copy of its row, and those took the space of the next priority. A node that is short of space now compacts from
 dead bytes of 1/8 of the live ones, instead of as many. Without a bound, a follower's disk ran full, since the last snapshot links the replaced files. It now copies half a margin per snapshot.
 
-Memory has no such order. The last step after a fetch passes those limits, up to 3/4 of the memory.
+Memory has no such order. The last step after a fetch passes those limits, up to a ceiling.
+
+An independent test, by a model, then broke that version, and one repair:
+
+| Case | Repair |
+|---|---|
+| Stages that fetched 60 kB and continued filled two disks of 200 MiB. | Those steps again have 2 MiB per second, and an early compaction needs room for its file beside the next snapshot. |
+| Parents that fetched took the state to six times its limit, because the ceiling omitted pending fetches. | It counts those and the requested starts, at twice the limit. The older allowance for last steps had the same hole, and ends there too. |
+| 20 small paid contracts were aborted by their deadlines behind unrelated large ones. | Small work on a small record has a high priority. A fetch is small if its endpoint's replies have been. |
+| With that, loops of a fetch and a `Continue` took the space of the last steps. | Only a fetch after a message, a publication or a reply of its stage is small work. A stage that continues stops before the last steps. |
+| Pending requests of 45 kB gave no priority, and stalled 1,487 paid contracts. | A fetch's priority counts the whole row. |
 
 | Option | Why not |
 |---|---|
@@ -28,9 +38,9 @@ Memory has no such order. The last step after a fetch passes those limits, up to
 None of those was built. The leader alone did not suffice, because `Apply` delivers the answers.
 
 **Cost.** Format 6 gains a byte in the requests and remote participations of records from 512 bytes on. Near the reserve, a large message is refused after its look-up instead of before.
-Small answers stop 3/4 of a margin earlier unless their transaction has a priority. Paid contracts that send to nobody can lift the buffer above its limit, at twice which other senders' messages without a waiter are refused.
+Paid contracts that send to nobody can lift the buffer above its limit, at twice which other senders' messages without a waiter are refused.
 
-**Limits.** No rule is complete on a finite disk. Small transactions can wait for larger ones that wait for a client. A growth of a few percent gains a level that is smaller than the variation of the log and the snapshots.
+**Limits.** No rule is complete on a finite disk. Transactions can wait for larger ones that wait for a client (`TestKnownIssueWorkWaitsBehindLargerTransactions`). A growth of a few percent gains a level that is smaller than the variation of the log and the snapshots.
 A paid stage that continues still waits at the limits of memory (`TestKnownIssuePaidStageWaitsAtTheLimitsOfMemory`).
 
 **Tests.** `TestContractsThatHaveFilledTheDisksGetTheirRemainingInputs`, `TestPaidContractEndsAtTheLimitOfOpenTransactions`, `TestEarlyCompactionsStayWithinTheirBytes`, `TestWorkPassesForTheTransactionsThatHaveExhaustedTheSpace` and `TestMessagesUseTheReserveByTheirPriority`.
@@ -42,4 +52,6 @@ The last replaces a test that expected the refusal of an awaited publication. `T
 |---|---|
 | A cancellation or a move waits for a deferred answer | Giving that answer a priority would let a mass cancellation turn the borrowed space into history, which nothing frees. Both now proceed once larger transactions have ended. |
 | 700 records of 600 kB that resume together took 300-640 MiB with a `GOMEMLIMIT` of 256 MiB | Heap profiles had several causes: up to 146 MB of rows that queries and replays had loaded, 152 MB of queued tasks, and 187 MB of cells. Each needs its own budget of bytes. |
+| On disks of 200 MiB, those stages of 60 kB still fill one node's disk at times | That happened in 2 of 3 runs, and in 2 of 2 before the priorities. The group continued. A margin of 20 MiB is less than one spill, so the manual now requires 1 GiB. |
+| A new leader counts pending fetches only once it has loaded them | Parents can start children meanwhile. The count in the state includes the waiting parents, which would then wait for themselves. |
 | Each extension of a deadline enlarges the row | Dropping an old position lets a list in progress return the transaction twice. |

@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // SetDiskSpace records a measurement of the file system of Config.Directory. Without one, the free space limits nothing.
@@ -30,11 +31,12 @@ func (r *Replica) SetDiskSpace(sizeBytes, availableBytes int64) {
 
 // renewEarlyCompactions keeps dead rows from taking the space that open transactions need in order to end. The latest snapshot links
 // the files that a compaction has replaced, so a node that is short of space copies only about byteCount per snapshot. One that a
-// follower downloads stays for longer, so the node also stops once it would lack the room for the history of the state.
+// follower downloads stays for longer, so the node also stops once one more file would take the room for the history of the state.
 func (r *Replica) renewEarlyCompactions(byteCount int) {
+	stateBytes := r.getUsage().RecordBytes
 	switch manifest, _ := r.consensus.GetLatestSnapshot(); {
 	case r.machine.cells == nil:
-	case int(r.diskSpace.AvailableBytes) < r.getUsage().RecordBytes:
+	case int(r.diskSpace.AvailableBytes-r.diskSpace.SnapshotBytes) < stateBytes+min(stateBytes, memory.DefaultFileBytes):
 		r.machine.cells.EarlyCompactionBytes = 0
 	case manifest.GetName() != r.compactedSnapshotName:
 		r.machine.cells.EarlyCompactionBytes, r.compactedSnapshotName = byteCount, manifest.GetName()

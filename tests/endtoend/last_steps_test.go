@@ -115,11 +115,19 @@ func TestContractsThatHaveFilledTheDisksGetTheirRemainingInputs(t *testing.T) {
 		contracts = append(contracts, newJob(h.findName(fmt.Sprint("contract-", index), 0), job))
 	}
 	h.programs.startAll(contracts[:provenCount]...)
+	smallID := h.findName("small", 0)
+	h.programs.startAll(newJob(smallID, growthJob{Subscribe: []string{smallID}, Fetches: true, Receive: []string{smallID}}))
 	h.programs.startAll(contracts[provenCount:]...)
 	_, err := h.client.Publish(h.ctx, newDocument("tariff", "notices", tariffKey, largeDocumentBytes))
 	h.requireNoError(err)
 	h.waitUntilStateIsSteady()
 	h.fillToReserve()
+
+	// An unrelated small contract does not wait for the large ones.
+	_, err = h.client.Publish(h.ctx, newDocument("go", "notices", smallID, 300))
+	h.requireNoError(err)
+	h.programs.sendAll(newDocument("proof", "documents", smallID, 1))
+	h.requireOutcome(smallID, "")
 
 	_, err = h.client.Publish(h.ctx, newDocument("arrival", "notices", arrivalKey, inputBytes))
 	h.requireNoError(err)

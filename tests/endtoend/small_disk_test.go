@@ -54,7 +54,7 @@ func (h growthHarness) startContracts(count int, job growthJob) (contracts []cli
 
 func TestMessagesToWaitersLeaveAReserveOnDisk(t *testing.T) {
 	t.Parallel()
-	// This is the smallest supported size: the margin for small messages must exceed the variation of the log and the snapshots.
+	// The margin for small messages must exceed the variation of the log and the snapshots.
 	const diskBytes = 2 * smallDiskBytes
 	h := startClusterWithDisks(t, diskBytes, nil)
 	contracts := h.startContracts(diskBytes/largeDocumentBytes, growthJob{})

@@ -100,8 +100,10 @@ func MeasureGrowth(shardMap *keyspace.ShardMap, home int, encoded []byte) Growth
 
 // The priorities of [core.GetRecordPriority].
 const (
-	MaxRecordPriority = core.MaxRecordPriority
-	MaxPriority       = core.MaxPriority
+	MaxRecordPriority   = core.MaxRecordPriority
+	MaxPriority         = core.MaxPriority
+	EndPriority         = core.EndPriority
+	MaxSmallRecordBytes = core.MaxSmallRecordBytes
 )
 
 // GetRecordPriority is [core.GetRecordPriority].
@@ -112,6 +114,9 @@ func EstimateRecordBytes(priority int) int { return core.EstimateRecordBytes(pri
 
 // MeasureLargeChoices is [progress.MeasureLargeChoices].
 func MeasureLargeChoices(record []byte) int { return progress.MeasureLargeChoices(record) }
+
+// HasInput is [progress.HasInput].
+func HasInput(record []byte) bool { return progress.HasInput(record) }
 
 // HasFetch is [progress.HasFetch].
 func HasFetch(record []byte) bool { return progress.HasFetch(record) }

@@ -13,7 +13,8 @@ import (
 const (
 	// DefaultCellCacheBytes is enough for the transactions that resume within seconds to stay in memory.
 	DefaultCellCacheBytes = 32 << 20
-	defaultFileBytes      = 32 << 20
+	// DefaultFileBytes is about the most that one compaction writes.
+	DefaultFileBytes = 32 << 20
 	// A compaction reads up to maxCompactedFiles. A file is small if that many fit into one.
 	maxCompactedFiles = 8
 	// RequestSpill leaves a table in memory if it has at most this fraction of CacheBytes there.
@@ -69,7 +70,7 @@ type CellStatistics struct {
 
 // NewCellStore returns a store without tables.
 func NewCellStore(config CellStoreConfig) *CellStore {
-	config.CacheBytes, config.FileBytes = cmp.Or(config.CacheBytes, DefaultCellCacheBytes), cmp.Or(config.FileBytes, defaultFileBytes)
+	config.CacheBytes, config.FileBytes = cmp.Or(config.CacheBytes, DefaultCellCacheBytes), cmp.Or(config.FileBytes, DefaultFileBytes)
 	config.BatchBytes = cmp.Or(config.BatchBytes, rowstore.DefaultBatchBytes)
 	return &CellStore{config: config}
 }

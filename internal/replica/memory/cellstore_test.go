@@ -302,13 +302,13 @@ func TestCellSizesAtEachBoundarySurviveOnDisk(t *testing.T) {
 			m.writeCell(uint64(size), size-cellHeaderBytes)
 		}
 	}
-	m.writeCell(defaultFileBytes, defaultFileBytes)
-	m.writeCell(defaultFileBytes+1, 1)
+	m.writeCell(DefaultFileBytes, DefaultFileBytes)
+	m.writeCell(DefaultFileBytes+1, 1)
 	m.requireDurableContent()
 	if statistics := m.store.GetStatistics(); statistics.DiskCount != len(m.expected) || statistics.FileCount != 2 {
 		t.Fatalf("the statistics are %+v, expected %d cells in 2 files", statistics, len(m.expected))
 	}
-	m.deleteCell(defaultFileBytes)
+	m.deleteCell(DefaultFileBytes)
 	m.requireDurableContent()
 	if statistics := m.store.GetStatistics(); statistics.FileBytes > 2*statistics.DiskBytes {
 		t.Errorf("the statistics are %+v, expected a compaction", statistics)

@@ -20,7 +20,7 @@ func viewTransaction(t *engine.Transaction) Transaction {
 	view := Transaction{
 		Number: t.Number, ID: t.Id, Program: t.Program, Input: t.Input, Record: t.Record,
 		Completion: t.Ending.GetCompletion(), Deployment: t.Deployment,
-		OperationCount: t.OperationCount, CancellationCount: t.CancellationCount, RowBytes: t.GetRowBytes(), RecordBytes: len(t.Record),
+		OperationCount: t.OperationCount, CancellationCount: t.CancellationCount, RowBytes: t.GetRowBytes(),
 	}
 	switch {
 	case t.IsRunnable():
@@ -38,7 +38,8 @@ func viewTransaction(t *engine.Transaction) Transaction {
 func (r Reader) viewFetch(t *engine.Transaction, operation *enginepb.PendingOperation) Fetch {
 	state := operation.Fetch
 	return Fetch{
-		Transaction: viewTransaction(t), Endpoint: operation.Endpoint, Body: operation.Body, Digest: operation.Digest,
+		FollowsSmallInput: len(t.Record) < engine.MaxSmallRecordBytes && engine.HasInput(t.Record),
+		Transaction:       viewTransaction(t), Endpoint: operation.Endpoint, Body: operation.Body, Digest: operation.Digest,
 		Operation: operation.Id, FetchID: operation.FetchId, KeyID: engine.GetKeyID(operation), IsClaimed: operation.Claimed,
 		HoldsUnusableReply: r.state.HoldsUnusableReply(t, operation), Deadline: t.GetDeadline(),
 		IsReadOnly: state.IsReadOnly, MayBeProcessed: state.MayBeProcessed, HasFailed: state.HasFailed,

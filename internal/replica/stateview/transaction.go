@@ -34,8 +34,6 @@ type Transaction struct {
 	Status                                        Status
 	// RowBytes is about what a command on the transaction loads, also in a partial copy.
 	RowBytes int
-	// RecordBytes is the size of the applied record, also in a partial copy.
-	RecordBytes int
 	// IsPartial is set in a copy without Input, Record and Completion.
 	IsPartial bool
 	// NeedsBacklogAllowance is engine.Prediction.NeedsBacklogAllowance if Record is predicted.
@@ -92,6 +90,8 @@ type Fetch struct {
 	IsClaimed              bool
 	// HoldsUnusableReply is that of the engine.State.
 	HoldsUnusableReply bool
+	// FollowsSmallInput is set if the record is below engine.MaxSmallRecordBytes, and engine.HasInput holds.
+	FollowsSmallInput bool
 	// Deadline is the transaction's.
 	Deadline int64
 

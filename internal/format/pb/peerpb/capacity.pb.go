@@ -125,7 +125,7 @@ type CapacityQuery struct {
 	// The number and the size of the starts, less what the commit of their parent frees.
 	StartCount uint32 `protobuf:"varint,6,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	StartBytes uint32 `protobuf:"varint,7,opt,name=start_bytes,json=startBytes,proto3" json:"start_bytes,omitempty"`
-	// A positive priority may replace disk_margin_percent. byte_count is what the step adds.
+	// A positive priority may replace disk_margin_percent. byte_count is what the step adds or rewrites.
 	Priority  uint32 `protobuf:"varint,9,opt,name=priority,proto3" json:"priority,omitempty"`
 	ByteCount uint32 `protobuf:"varint,10,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// Set for the last step of a transaction with a record, or of a stage with a fetch.

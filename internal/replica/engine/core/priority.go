@@ -10,6 +10,10 @@ const (
 	prioritiesPerDoubling = 16
 	// MaxRecordPriority is that of a record of limits.MaxRecordBytes.
 	MaxRecordPriority = 1 + 11*prioritiesPerDoubling
+	// Small work adds little to a record below MaxSmallRecordBytes, so it need not wait for larger transactions. Its answers have
+	// MaxRecordPriority. Its steps and fetches have EndPriority, like the last step after a fetch.
+	MaxSmallRecordBytes = 4 << 10
+	EndPriority         = (MaxRecordPriority + MaxPriority) / 2
 	// MaxPriority is that of a small message, which may use all of the space that any work may.
 	MaxPriority = 200
 )

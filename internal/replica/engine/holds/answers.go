@@ -116,10 +116,15 @@ func (s *State) takeAnswerBytes(p *Participation, h *Hold, choice *programpb.Cho
 
 // getAnswerPriority gives a small message on a channel the priority with which it was admitted.
 func getAnswerPriority(p *Participation, h *Hold, choice *programpb.Choice) int {
-	if h.Message != 0 && choice.Number == 0 && choice.SizeVT() <= maxSmallAnswerBytes {
+	priority := int(p.GetPriority())
+	switch {
+	case choice.SizeVT() > maxSmallAnswerBytes:
+	case h.Message != 0 && choice.Number == 0:
 		return core.MaxPriority
+	case priority < core.GetRecordPriority(core.MaxSmallRecordBytes):
+		return core.MaxRecordPriority
 	}
-	return int(p.GetPriority())
+	return priority
 }
 
 // hasRoom reports whether the disks of home can take another answer, after its outbox and usedBytes.

@@ -92,6 +92,17 @@ func MeasureLargeChoices(record []byte) (byteCount int) {
 	return byteCount
 }
 
+// HasInput reports whether an encoded programpb.Record has a message, a publication or the answer to a fetch.
+func HasInput(record []byte) bool {
+	for reader := wire.NewReader(record); reader.Next(); {
+		choice := DecodeChoice(&reader)
+		if choice.Kind == OperationFetch || choice.Kind == OperationSelect && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK {
+			return true
+		}
+	}
+	return false
+}
+
 // HasFetch reports whether an encoded programpb.Record has the answer to a fetch.
 func HasFetch(record []byte) bool {
 	for reader := wire.NewReader(record); reader.Next(); {

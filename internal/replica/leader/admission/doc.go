@@ -51,7 +51,7 @@
 //     of that size with any of those waits one margin earlier. Any other step that names another group at its reserve, or does not end
 //     its program, waits half a margin later. A client's start needs its margin in each group that its first step names.
 //   - Up to 64 last steps per second pass the limits of the state's bytes. The last step of a transaction that has fetched passes all
-//     limits of the state and of the buffer, while the rows and their indexes take less than 3/4 of the memory.
+//     limits of the state and of the buffer, while the state takes less than half of the memory, and 3/4 with its indexes.
 //
 // Fetches slow down as the reserve nears, and wait at it. The answers that any group has for this one wait half a margin above it,
 // and those from 256 bytes to 2 KiB a quarter above, unless they are a channel's message. Within two margins of it, no

@@ -102,10 +102,12 @@ func (l MemoryLimits) getMinPriority(usage engine.Usage, fetchCount int) int {
 	return 1 + max(0, memory.value-resumptionFactor*memory.limit)*engine.MaxPriority/memory.limit
 }
 
-// isBelowCeiling compares the rows and their indexes with ceilingBytes.
-func (l MemoryLimits) isBelowCeiling(usage engine.Usage) bool {
+// isBelowCeiling requires less than twice the limit of the state in memory, at which each requested start counts as a fetch, and
+// compares that with its indexes to ceilingBytes.
+func (l MemoryLimits) isBelowCeiling(usage engine.Usage, fetchCount int) bool {
+	memory := l.listStartGauges(usage, 0, fetchCount+usage.ChildStartCount)[1]
 	indexBytes := (usage.OpenTransactionCount+usage.ChildStartCount)*transactionIndexBytes + usage.MessageCount*messageIndexBytes
-	return usage.RecordBytes-usage.DiskBytes+indexBytes < l.ceilingBytes
+	return memory.value < resumptionFactor*memory.limit && memory.value+indexBytes < l.ceilingBytes
 }
 
 // CheckUsage returns the cause of an alarm if usage has reached memoryAlarmPercent of a limit.

@@ -13,8 +13,8 @@ import (
 // The priorities divide the space from answerMarginPercent down to a floor, at which the history of all open transactions still fits.
 
 const (
-	// endPriority is that of the last step after a fetch, and of a publication that is copied once for all of its waiters.
-	endPriority = (engine.MaxRecordPriority + engine.MaxPriority) / 2
+	// A publication has endPriority too, since it is copied once for all of its waiters.
+	endPriority = engine.EndPriority
 	// A large publication has endPriority while its topic has less than maxLightTopicBytes.
 	maxLightTopicBytes = 1 << 20
 	// While only work with a priority passes, these bound the fetches in flight to each endpoint, and the answers from each group.
@@ -37,16 +37,21 @@ func (m *LoadMeter) getMinBorrowerPriority() int {
 	return m.getMinPriority(m.getSpareDiskBytes(0) - m.grants.getAmount(grantKey{kind: grantedBorrowedBytes}))
 }
 
-// borrowDiskBytes reports whether work of priority may add byteCount, and then counts that, and the row that it rewrites.
+// borrowDiskBytes reports whether work of priority passes, and then counts byteCount, which includes the row that it rewrites.
 func (m *LoadMeter) borrowDiskBytes(priority, byteCount int) bool {
 	if priority < m.getMinBorrowerPriority() {
 		return false
 	}
-	if priority <= engine.MaxRecordPriority {
-		byteCount += engine.EstimateRecordBytes(priority)
-	}
 	m.grants.addAmount(grantKey{kind: grantedBorrowedBytes}, diskBytesPerLogByte*byteCount)
 	return true
+}
+
+// estimateRowBytes returns zero for the priorities of small work.
+func estimateRowBytes(priority int) int {
+	if priority > engine.MaxRecordPriority {
+		return 0
+	}
+	return engine.EstimateRecordBytes(priority)
 }
 
 func (m *LoadMeter) getSpareReplyCount() int {
@@ -71,7 +76,7 @@ func (m *LoadMeter) GetMinFetchPriority() int {
 
 // AdmitsFetch counts no bytes for the reply, because GetMaxReplyCount bounds those.
 func (m *LoadMeter) AdmitsFetch(priority int) bool {
-	return m.getSpareReplyCount() > 0 || m.borrowDiskBytes(priority, 0)
+	return m.getSpareReplyCount() > 0 || m.borrowDiskBytes(priority, estimateRowBytes(priority))
 }
 
 // getPriority returns zero for a message that no transaction may be waiting for.
@@ -91,5 +96,5 @@ func (u *messageUsage) getPriority() int {
 func (m *LoadMeter) admitsMessage(usage *messageUsage, byteCount int) bool {
 	priority := usage.getPriority()
 	return priority == engine.MaxPriority ||
-		priority >= m.Memory.getMinPriority(m.State.Usage, m.GetFetchCount()) && m.borrowDiskBytes(priority, byteCount)
+		priority >= m.Memory.getMinPriority(m.State.Usage, m.GetFetchCount()) && m.borrowDiskBytes(priority, byteCount+estimateRowBytes(priority))
 }

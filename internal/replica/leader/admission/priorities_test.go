@@ -108,31 +108,73 @@ func TestConcurrentMessagesShareTheSpaceOfTheirPriority(t *testing.T) {
 }
 
 // checkPaidStep returns the results of a last step after a fetch at the limits of the open transactions and of the buffer.
-func checkPaidStep(usage engine.Usage, hasContinuation bool) (startErr, messageErr *request.Error) {
+func checkPaidStep(usage engine.Usage, fetchCount int, hasContinuation bool) (startErr, messageErr *request.Error) {
 	memory := NewMemoryLimits(256 << 20).SetTransactionCount(100)
 	usage.OpenTransactionCount, usage.MessageBytes = max(usage.OpenTransactionCount, 150), 2*memory.messageBytes
 	check := func(addition engine.Addition, usages []messageUsage) *request.Error {
 		growth := engine.Growth{HasCompletion: true, HasContinuation: hasContinuation, Additions: []engine.Addition{addition}}
 		query := newCapacityQuery(&programpb.Task{Record: paidRecord}, &growth, &growth.Additions[0])
-		return newIdleMeter(memory, usage, 0).checkCapacity(query, usages)
+		return newIdleMeter(memory, usage, fetchCount).checkCapacity(query, usages)
 	}
 	return check(engine.Addition{StartCount: 2}, nil),
 		check(engine.Addition{Messages: []*enginepb.MessageContent{{Address: []byte("key")}}, MessageSizes: []uint32{100}}, []messageUsage{{}})
 }
 
 func TestPaidTransactionEndsAtTheLimitsOfMemory(t *testing.T) {
-	if startErr, messageErr := checkPaidStep(engine.Usage{}, false); startErr != nil || messageErr != nil {
+	if startErr, messageErr := checkPaidStep(engine.Usage{}, 0, false); startErr != nil || messageErr != nil {
 		t.Errorf("the results are %v and %v, expected no refusal", startErr, messageErr)
 	}
-	if startErr, messageErr := checkPaidStep(engine.Usage{OpenTransactionCount: 2 << 20}, false); startErr == nil || messageErr == nil {
+	if startErr, messageErr := checkPaidStep(engine.Usage{OpenTransactionCount: 2 << 20}, 0, false); startErr == nil || messageErr == nil {
 		t.Errorf("the results with indexes that fill the memory are %v and %v, expected two refusals", startErr, messageErr)
+	}
+	if startErr, messageErr := checkPaidStep(engine.Usage{}, 128<<10, false); startErr == nil || messageErr == nil {
+		t.Errorf("the results with fetches that take half of the memory are %v and %v, expected two refusals", startErr, messageErr)
 	}
 }
 
 func TestKnownIssuePaidStageWaitsAtTheLimitsOfMemory(t *testing.T) {
 	var violation error
-	if startErr, messageErr := checkPaidStep(engine.Usage{}, true); startErr != nil && messageErr != nil {
+	if startErr, messageErr := checkPaidStep(engine.Usage{}, 0, true); startErr != nil && messageErr != nil {
 		violation = messageErr
 	}
 	testkit.ExpectFailure(t, violation)
+}
+
+// The larger transactions have used the space of their priority, and wait for a client.
+func TestKnownIssueWorkWaitsBehindLargerTransactions(t *testing.T) {
+	check := func(recordBytes int) *request.Error {
+		growth := engine.Growth{Additions: []engine.Addition{{ByteCount: 200}}}
+		task := &programpb.Task{Record: append(make([]byte, 0, recordBytes), paidRecord...)[:recordBytes]}
+		return newFullMeter(-150<<20).checkCapacity(newCapacityQuery(task, &growth, &growth.Additions[0]), nil)
+	}
+	if smallErr, largeErr := check(300), check(200_000); smallErr != nil || largeErr != nil {
+		t.Fatalf("the steps on a small and a large record have the results %v and %v, expected no refusal", smallErr, largeErr)
+	}
+	var violation error
+	if err := check(10_000); err != nil {
+		violation = err
+	}
+	testkit.ExpectFailure(t, violation)
+}
+
+func TestStagesThatContinueLeaveRoomForLastSteps(t *testing.T) {
+	admits := func(spareBytes, byteCount int, hasContinuation bool) bool {
+		growth := engine.Growth{HasCompletion: true, HasContinuation: hasContinuation, Additions: []engine.Addition{{ByteCount: byteCount, StartCount: 1}}}
+		if hasContinuation {
+			growth.Additions[0].StartCount = 0
+		}
+		return newFullMeter(spareBytes).checkCapacity(newCapacityQuery(&programpb.Task{Record: paidRecord}, &growth, &growth.Additions[0]), nil) == nil
+	}
+	if !admits(-fullStateBytes/2, 2000, true) {
+		t.Error("a paid stage that continues with 2,000 bytes waits behind large transactions")
+	}
+	for _, byteCount := range []int{200, 60_000} {
+		spareBytes := 0
+		for spareBytes > -fullStateBytes && admits(spareBytes, byteCount, true) {
+			spareBytes -= 1 << 20
+		}
+		if spareBytes == 0 || !admits(spareBytes-10<<20, byteCount, false) {
+			t.Errorf("stages of %d bytes stop at %d spare bytes, expected a negative value and 10 MiB more for last steps", byteCount, spareBytes)
+		}
+	}
 }

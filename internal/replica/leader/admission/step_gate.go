@@ -189,8 +189,7 @@ func (g *StepGate) CheckStep(task *programpb.Task, step []byte, done func(*reque
 // end, or reach a wait at which they can be cancelled. Only their home can afford all of those, since it admits no new ones. A
 // client's start, and a large step that starts or continues, need what a start needs in each group.
 func getDiskMarginPercent(task *programpb.Task, growth *engine.Growth, isHome bool) *int32 {
-	hasSuccessor := growth.HasContinuation || growth.HasFollowUp ||
-		slices.ContainsFunc(growth.Additions, func(a engine.Addition) bool { return a.StartCount > 0 })
+	hasSuccessor := growth.HasContinuation || growth.HasFollowUp || startsChildren(growth)
 	switch isLarge := growth.Additions[0].ByteCount > maxSmallBytes && !growth.HasError; {
 	case isLarge && hasSuccessor, task.IsNewInput && !isHome:
 		return new(int32(startMarginPercent))
@@ -202,13 +201,22 @@ func getDiskMarginPercent(task *programpb.Task, growth *engine.Growth, isHome bo
 	return nil
 }
 
+func startsChildren(growth *engine.Growth) bool {
+	return slices.ContainsFunc(growth.Additions, func(a engine.Addition) bool { return a.StartCount > 0 })
+}
+
 // getStepPriority bounds a loop of stages: each begins without a priority, and gains one only by work that has passed a limit.
 func getStepPriority(task *programpb.Task, growth *engine.Growth, endsFetchingStage bool) int {
+	isSmall := !task.IsNewInput && len(task.Record) < engine.MaxSmallRecordBytes && growth.Additions[0].ByteCount <= maxSmallBytes && !startsChildren(growth)
 	switch {
-	case endsFetchingStage:
-		return endPriority
-	case growth.HasContinuation:
+	case growth.HasContinuation && !endsFetchingStage:
 		return engine.GetRecordPriority(engine.MeasureLargeChoices(task.Record))
+	case growth.HasContinuation && growth.Additions[0].ByteCount < engine.MaxSmallRecordBytes:
+		return engine.MaxRecordPriority // Loops that messages drive leave room for last steps.
+	case growth.HasContinuation:
+		return engine.GetRecordPriority(max(len(task.Record), minLastStepBytes))
+	case endsFetchingStage || isSmall:
+		return endPriority
 	}
 	return engine.GetRecordPriority(len(task.Record))
 }
@@ -223,9 +231,13 @@ func newCapacityQuery(task *programpb.Task, growth *engine.Growth, addition *eng
 		receivedBytes = engine.MeasureReceivedBytes(task.Record)
 	}
 	isHome := addition == &growth.Additions[0]
+	byteCount := addition.ByteCount
+	if isHome {
+		byteCount += len(task.Record)
+	}
 	endsFetchingStage := growth.HasCompletion && engine.HasFetch(task.Record)
 	return &peerpb.CapacityQuery{
-		DiskMarginPercent: getDiskMarginPercent(task, growth, isHome), ByteCount: uint32(addition.ByteCount),
+		DiskMarginPercent: getDiskMarginPercent(task, growth, isHome), ByteCount: uint32(byteCount),
 		Priority:       uint32(getStepPriority(task, growth, endsFetchingStage)),
 		IsLastStep:     endsFetchingStage || growth.HasCompletion && !growth.HasContinuation && len(task.Record) > 0,
 		FollowsPayment: endsFetchingStage && !growth.HasContinuation,

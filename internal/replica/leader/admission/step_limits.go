@@ -110,8 +110,11 @@ func (m *LoadMeter) listProgramStartGauges(usage engine.Usage) [3]gauge {
 func (m *LoadMeter) checkCapacity(query *peerpb.CapacityQuery, usages []messageUsage) *request.Error {
 	countErr, bytesErr := m.checkProgramStarts(query)
 	allowance := grantKey{kind: grantedLastStepBytes}
-	usesAllowance := bytesErr != nil && query.IsLastStep && m.grants.getAmount(allowance) < lastStepAllowanceBytes
-	isExempt := query.FollowsPayment && m.Memory.isBelowCeiling(m.State.Usage)
+	hasAllowance := m.grants.getAmount(allowance) < lastStepAllowanceBytes
+	isExempt := query.FollowsPayment && m.Memory.isBelowCeiling(m.State.Usage, m.GetFetchCount())
+	// Pending fetches end without this step, so it can wait for them.
+	hasManyFetches := query.StartCount > 0 && m.GetFetchCount()*fetchJobBytes >= resumptionFactor*m.Memory.stateBytes
+	usesAllowance := bytesErr != nil && query.IsLastStep && hasAllowance && !hasManyFetches
 	if isExempt {
 		countErr = nil
 	}
@@ -125,8 +128,12 @@ func (m *LoadMeter) checkCapacity(query *peerpb.CapacityQuery, usages []messageU
 	for i := range usages {
 		priority = max(priority, usages[i].waiterPriority) // The waiter may need this step in order to end.
 	}
-	if err := m.checkDiskMargin(query.DiskMarginPercent); err != nil && !m.borrowDiskBytes(priority, int(query.ByteCount)) {
-		return err
+	if err := m.checkDiskMargin(query.DiskMarginPercent); err != nil {
+		// A last step copies a record of any size to the history.
+		if query.IsLastStep && !hasAllowance || !m.borrowDiskBytes(priority, int(query.ByteCount)) {
+			return err
+		}
+		usesAllowance = usesAllowance || query.IsLastStep
 	}
 	if usesAllowance {
 		m.grants.addAmount(allowance, max(minLastStepBytes, int(query.StartBytes)))

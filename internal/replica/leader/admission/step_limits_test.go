@@ -102,9 +102,9 @@ func TestSomeLastStepsPassTheLimitsOfTheBytes(t *testing.T) {
 		"full state, first step":             {fullState, parent, nil, 200, 0},
 		"full state, next stage":             {fullState, stage, waited, 200, 0},
 		"full state, stage with a fetch":     {fullState, stage, paid, 200, expectedCount},
-		"at the reserve, stage with a fetch": {engine.Usage{}, stage, paid, 0, expectedCount + 1},
+		"at the reserve, stage with a fetch": {engine.Usage{}, stage, paid, 0, expectedCount},
 		"at the reserve":                     {engine.Usage{}, parent, waited, 0, 0},
-		"at the reserve, after a fetch":      {engine.Usage{}, parent, paid, 0, expectedCount + 1},
+		"at the reserve, after a fetch":      {engine.Usage{}, parent, paid, 0, expectedCount},
 		"deep in the reserve":                {engine.Usage{}, parent, paid, -70, 0},
 	} {
 		meter, space := newIdleMeter(limits, test.usage, 0), &peerpb.DiskSpace{SizeBytes: diskBytes}
@@ -117,6 +117,17 @@ func TestSomeLastStepsPassTheLimitsOfTheBytes(t *testing.T) {
 		}
 		if count != test.expectedCount {
 			t.Errorf("%s: %d steps are admitted, expected %d", name, count, test.expectedCount)
+		}
+	}
+}
+
+func TestLastStepsThatStartChildrenWaitForPendingFetches(t *testing.T) {
+	limits := NewMemoryLimits(256 << 20)
+	maxFetchCount := resumptionFactor * limits.stateBytes / fetchJobBytes
+	for fetchCount, isRefused := range map[int]bool{maxFetchCount - 1: false, maxFetchCount: true} {
+		query := &peerpb.CapacityQuery{StartCount: 1000, StartBytes: 100_000, IsLastStep: true}
+		if err := newIdleMeter(limits, engine.Usage{}, fetchCount).checkCapacity(query, nil); (err != nil) != isRefused {
+			t.Errorf("with %d fetches the result is %v, expected isRefused=%t", fetchCount, err, isRefused)
 		}
 	}
 }

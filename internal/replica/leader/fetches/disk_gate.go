@@ -5,8 +5,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 )
 
-// maxResumedPerTick jobs of each endpoint stop waiting for space in one tick, since the first replies may use it up.
-const maxResumedPerTick = 64
+const (
+	// maxResumedPerTick jobs of each endpoint stop waiting for space in one tick, since the first replies may use it up.
+	maxResumedPerTick = 64
+	// A fetch is small work while about the last meanReplyCount replies of its endpoint have maxSmallReplyBytes on average.
+	maxSmallReplyBytes = 1 << 10
+	meanReplyCount     = 64
+)
 
 // DiskGate tells for which replies the disks have room. *admission.LoadMeter implements it.
 type DiskGate interface {
@@ -16,7 +21,18 @@ type DiskGate interface {
 	AdmitsFetch(priority int) bool
 }
 
-func (j *Job) getPriority() int { return engine.GetRecordPriority(j.Transaction.RecordBytes) }
+// getPriority counts the whole row, because a fetch can be all that a large input or request needs in order to be freed. The first fetch
+// of a stage that has received nothing is no small work, or a loop of such stages would use up the reserve.
+func (j *Job) getPriority() int {
+	if j.FollowsSmallInput && j.queue.meanReplyBytes <= maxSmallReplyBytes {
+		return engine.EndPriority
+	}
+	return engine.GetRecordPriority(j.Transaction.RowBytes)
+}
+
+func (q *endpointQueue) recordReply(byteCount int) {
+	q.meanReplyBytes += (float64(byteCount) - q.meanReplyBytes) / meanReplyCount
+}
 
 // awaitSpace takes job out of the order of its endpoint, so that those of a higher priority can pass it.
 func (f *Scheduler) awaitSpace(job *Job) {

@@ -110,7 +110,9 @@ func (f *Scheduler) proposeResult(job *Job, status programpb.ChoiceStatus, resul
 	choice.Operation, choice.Status, choice.Number = job.Operation, status, int64(result.HTTPStatus)
 	choice.Value, choice.Signature, choice.SignedBody, choice.Detail = result.Body, result.Signature, result.SignedBody, result.Detail
 	choice.Attributes = result.Headers.ToAttributes()
-	entry := f.Proposals.ReserveEntry(len(choice.Value) + len(choice.Signature) + len(choice.SignedBody) + len(choice.Detail) + result.Headers.GetByteCount())
+	byteCount := len(choice.Value) + len(choice.Signature) + len(choice.SignedBody) + len(choice.Detail) + result.Headers.GetByteCount()
+	job.queue.recordReply(byteCount)
+	entry := f.Proposals.ReserveEntry(byteCount)
 	reply := f.newReplies.New()
 	reply.Transaction, reply.Choice = job.Transaction.Number, choice
 	entry.FetchReplies = append(entry.FetchReplies, reply)

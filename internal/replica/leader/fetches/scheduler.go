@@ -117,7 +117,8 @@ type endpointQueue struct {
 	// before which clients may still repeat a cancellation. Those of unreleased have a claim that is not archived yet.
 	unclaimable, unresumed, unreleased fifo.Queue[*Job]
 	// awaitingSpace is indexed by priority.
-	awaitingSpace []fifo.Queue[*Job]
+	awaitingSpace  []fifo.Queue[*Job]
+	meanReplyBytes float64
 	// claimed holds the jobs whose claim is granted and that wait for a slot.
 	claimed            fifo.Queue[*Job]
 	proposedClaimCount int
