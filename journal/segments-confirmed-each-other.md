@@ -15,8 +15,11 @@ A store may lack receipts for good reasons: they were lost, the witness is new, 
 | Compare the predecessor's last entry | Two followers of an idle group upload up to the same entry. |
 | Check only the receipt | With a witness, the receipts survive the change of the mount. |
 
+**The opposite order.** An independent test, by a model, let the mount return just after a creation in the empty directory. The real store then got a receipt without its segment, so payments waited for good, and a restore refused the latest cut.
+The segment's own existence is now checked after that of its predecessor. `TestSegmentInAnotherStoreGetsNoReceiptAfterTheMountHasReturned` shows it; real processes have only the finder's case. A mount that changes twice within one upload can still cause it.
+
 **Remains.** With a witness, such a chain can still continue, but the receipts then make a restore name the missing segments. Without one, it also needs a whole snapshot that reaches the other store before the leader notices.
 
-**Cost.** One more request per segment, before its receipt. Its latency on S3 was not measured. A store that has lost its receipts and another needed object at once needs a new `url`.
+**Cost.** Two more requests per segment, before its receipt. Their latency on S3 was not measured. A store that has lost its receipts and another needed object at once needs a new `url`.
 
 **Test.** `TestSourceContinuesNoSegmentsThatHaveReachedAnotherStore`, on real processes. It places the two segments itself, because the race is rare.

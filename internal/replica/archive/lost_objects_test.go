@@ -96,6 +96,18 @@ func TestReplicaThatFindsARollbackLeavesEvidence(t *testing.T) {
 	}
 }
 
+func TestSegmentInAnotherStoreGetsNoReceiptAfterTheMountHasReturned(t *testing.T) {
+	group := storeIdleGroups(t, time.Second).GetGroup(0)
+	other, header := Timeline{&simulation.ObjectStore{}, group.ClusterID}.GetGroup(0), &Header{Sequence: 3, FirstIndex: 3, LastIndex: 3}
+	testkit.RequireNoError(t, other.createSegment(header, nil))
+	if err := group.confirmSegment(header); err == nil {
+		t.Error("a segment that the store lacks is confirmed, expected an error")
+	}
+	if tail, _, err := group.readConfirmedTail(); err != nil || tail.Sequence != 2 {
+		t.Errorf("the tail is %v with the error %v, expected the sequence 2", tail, err)
+	}
+}
+
 func TestGroupInAnotherStoreIsReported(t *testing.T) {
 	timeline := storeIdleGroups(t, time.Second)
 	testkit.RequireNoError(t, timeline.GetGroup(0).checkSharedStore(2))

@@ -44,6 +44,10 @@ func (g Group) confirmSegment(header *Header) error {
 		if err := g.checkPredecessor(header.Sequence); err != nil {
 			return markLostLog(err)
 		}
+		// The store may have been another one only during the creation. The next attempt then creates the segment again.
+		if err := checkObject(g.Store, g.getSegmentName(header.Sequence)); err != nil {
+			return err
+		}
 	}
 	err := createObject(g.Store, g.getSegmentReceiptName(header.Sequence), disk.EncodeChecksummed(objectVersion, encodeReceipt(header)))
 	if errors.Is(err, fs.ErrExist) {
