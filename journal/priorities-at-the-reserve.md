@@ -52,6 +52,6 @@ The last replaces a test that expected the refusal of an awaited publication. `T
 |---|---|
 | A cancellation or a move waits for a deferred answer | Giving that answer a priority would let a mass cancellation turn the borrowed space into history, which nothing frees. Both now proceed once larger transactions have ended. |
 | 700 records of 600 kB that resume together took 300-640 MiB with a `GOMEMLIMIT` of 256 MiB | Heap profiles had several causes: up to 146 MB of rows that queries and replays had loaded, 152 MB of queued tasks, and 187 MB of cells. Each needs its own budget of bytes. |
-| On disks of 200 MiB, those stages of 60 kB still fill one node's disk at times | That happened in 2 of 3 runs, and in 2 of 2 before the priorities. The group continued. A margin of 20 MiB is less than one spill, so the manual now requires 1 GiB. |
+| On disks of 200 MiB, those stages of 60 kB still fill the disks of one or two nodes at times | That happened in 5 of 7 runs, and in 3 of 5 before the priorities, on a contended host. The group continued. A margin of 20 MiB is less than one spill, so the manual now requires 1 GiB. |
 | A new leader counts pending fetches only once it has loaded them | Parents can start children meanwhile. The count in the state includes the waiting parents, which would then wait for themselves. |
 | Each extension of a deadline enlarges the row | Dropping an old position lets a list in progress return the transaction twice. |

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func newMessageQuery(byteCount int, receivedBytes uint32) *peerpb.CapacityQuery {
@@ -130,4 +132,16 @@ func TestLastStepsThatStartChildrenWaitForPendingFetches(t *testing.T) {
 			t.Errorf("with %d fetches the result is %v, expected isRefused=%t", fetchCount, err, isRefused)
 		}
 	}
+}
+
+// The state has the fetches, and the leader has yet to load them.
+func TestKnownIssueNewLeaderAdmitsChildrenBeyondItsMemory(t *testing.T) {
+	limits := NewMemoryLimits(256 << 20)
+	usage := engine.Usage{LeaderWorkCount: 2 * resumptionFactor * limits.stateBytes / fetchJobBytes}
+	query := &peerpb.CapacityQuery{StartCount: 1000, StartBytes: 100_000, IsLastStep: true}
+	var violation error
+	if newIdleMeter(limits, usage, 0).checkCapacity(query, nil) == nil {
+		violation = fmt.Errorf("%d children are admitted beside %d pending fetches", query.StartCount, usage.LeaderWorkCount)
+	}
+	testkit.ExpectFailure(t, violation)
 }
