@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
@@ -143,7 +144,8 @@ func (c *Client) enqueueWrite(write *pendingWrite, callback Callback) error {
 	}
 	write.batcher = c.selectBatcher(write)
 	if write.batcher == nil {
-		return write.newFinalError(ErrClosed)
+		group := routing.GetGroup(&write.Write, c.router.GetShardMap())
+		return newError(rpc.ToAPIError(write.failures.GetFinalError(write.Kind, group)), ErrClosed)
 	}
 	write.size, write.callback = rpc.GetWriteSize(&write.Write), callback
 	return write.batcher.enqueueWrite(write)

@@ -179,6 +179,16 @@ func TestRefusedStartsDoNotBlockMessages(t *testing.T) {
 	testkit.RequireNoError(t, errors.Join(err, <-refused))
 }
 
+func TestFirstWriteToAGroupAfterCloseFails(t *testing.T) {
+	_, connection := startCluster(t, servertest.Config{GroupCount: 1})
+	connection.Close()
+	_, err := connection.Start(t.Context(), newStart("c-1"))
+	requireError(t, err, client.ErrUnavailable, "was not sent to group 0")
+	if !errors.Is(err, client.ErrClosed) {
+		t.Errorf("got %v; expected %v", err, client.ErrClosed)
+	}
+}
+
 func TestCloseFinishesEveryCall(t *testing.T) {
 	cluster, connection := startCluster(t, servertest.Config{GroupCount: 1}, client.WithQueueLimits(100, 1), client.WithRefusalWhenFull())
 	_, err := connection.Start(t.Context(), newStart("open"))

@@ -690,3 +690,4 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [Three sentences that seemed to promise less than the fourth release](weaker-sentences-of-the-guarantees.md)
 - [A reply can quote the token of an earlier leader](token-of-an-earlier-leader.md)
 - [Two reports of growing memory](memory-under-load.md)
+- [A write after `Close` crashed the Go client's process](write-after-close-panicked.md)
