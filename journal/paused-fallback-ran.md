@@ -13,6 +13,6 @@ Copying the flag with the executable was rejected: a `resume` during the copy wo
 A second independent test, by a model, found that an added group still paid: a move omitted the deployments that its source had only copied. It now carries the paused ones
 (`TestMoveCarriesThePauseOfADeploymentThatItsSourceHasOnlyCopied`).
 
-**Cost.** The pause of an old release transfers its executable to the groups that lack it. The other groups are paused first.
+**Cost.** The pause of an old release transfers its executable to the groups that lack it. The other groups are paused first. `deployment migrate` to such a copy fails as before, but now advises a repetition, which cannot succeed. That is not fixed.
 
 **Test.** `TestChildWaitsOnAPausedFallbackThatItsGroupHadRemoved`. `TestRollbackAbortsNoParent` now removes its deployment after the pause instead of before, so that it still has a group without it.
