@@ -7,6 +7,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 ### Format 6
 
+- [The last fixes of format 6: cost, regressions and checks](last-fixes-of-format-6.md)
 - [Fixes at the limits: what they cost, and what they broke](fixes-at-the-limits.md)
 - [The fixes that came with format 6: cost, checks and what remains](fixes-of-format-6.md)
 - [Where the time goes at full size](time-at-full-size.md)
