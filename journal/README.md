@@ -247,6 +247,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [The soak run and the fixtures of a release](soak-run.md)
 - [The standard profile](standard-profile.md)
 - [Tests that changed with the scheduler, the relay layer and the task queue](review-of-replaced-tests.md)
+- [The outside cases, new seeds and planted bugs on format 6](last-checks-of-format-6.md)
 
 ## Bugs
 
