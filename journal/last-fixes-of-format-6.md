@@ -24,6 +24,11 @@ No run had the steal time at which [the p99 had collapsed](stall-becomes-a-backl
 
 The priorities stayed after their repair. Disks of 200 MiB still filled on one or two nodes in 5 of 7 runs, but also in 3 of 5 without them, and the group continued.
 
+## A test that assumed its leader
+
+`TestClientsKeepTheirCredentialsAfterARestoreFromTheArchive` failed in a full run in which slot 1 led. `token revoke` begins at slot 0, and its client ends that slow attempt, so the same refusal has the code `outcome_unknown`.
+That answer is right. With the leader moved on purpose, the test failed three times of three. It now accepts exactly these two codes, with the same cause.
+
 ## Failures under load that are not traced
 
 A full run beside a load average of about 250 timed out in `TestLeaderWithSlowLinksIsReplaced` and `TestRollingRestartFinishesFetchesThatAreNotIdempotent`. The latter logged a p50 of 0.9 s before its first fault.

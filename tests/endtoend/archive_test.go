@@ -22,6 +22,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/auth/token"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -206,14 +207,19 @@ func TestClientsKeepTheirCredentialsAfterARestoreFromTheArchive(t *testing.T) {
 	for _, subject := range []string{"valid", "early", "late", "listed"} {
 		tokens[subject], _ = d.createToken(subject, "--scope=read")
 	}
-	revokeSubject := func(expectsSuccess bool, expectedText, subject string) {
+	revokeSubject := func(expectsSuccess bool, expectedText, subject string) string {
 		t.Helper()
-		requireCommand(t, expectsSuccess, expectedText, "token", "revoke", "--subject", subject, "--address", d.cluster.GetClientAddresses()[0],
+		return requireCommand(t, expectsSuccess, expectedText, "token", "revoke", "--subject", subject, "--address", d.cluster.GetClientAddresses()[0],
 			"--ca", filepath.Join(sourceCredentials, "ca.crt"), "--token-file", filepath.Join(sourceCredentials, "admin.token"))
 	}
 	d.waitForArchive()
 	d.requireNoError(os.Rename(archiveDirectory, archiveDirectory+"-unreachable"))
-	revokeSubject(false, "failed_precondition: the revocation is in effect, but the archive has not stored it", "early")
+	// The command begins at slot 0. If that does not lead, the client ends the attempt there, and so reports an unknown outcome.
+	const cause = "the revocation is in effect, but the archive has not stored it"
+	output := revokeSubject(false, cause, "early")
+	if !strings.Contains(output, "failed_precondition: "+cause) && !strings.Contains(output, "outcome_unknown: "+routing.UnknownOutcomePrefix+cause) {
+		t.Errorf("the output is %q, expected failed_precondition, or outcome_unknown after an ended attempt", output)
+	}
 	d.requireNoError(os.Rename(archiveDirectory+"-unreachable", archiveDirectory))
 	revokeSubject(true, "", "early")
 	d.planRestore("The restore is exact", "--source-credentials", sourceCredentials)
