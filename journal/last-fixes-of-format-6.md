@@ -24,6 +24,15 @@ No run had the steal time at which [the p99 had collapsed](stall-becomes-a-backl
 
 The priorities stayed after their repair. Disks of 200 MiB still filled on one or two nodes in 5 of 7 runs, but also in 3 of 5 without them, and the group continued.
 
+## The last recorded loads
+
+An independent test, by a model, recorded 13 loads with 504 faults and 89,784 writes on `88c72c25` and `2e37a2eb`. None lost confirmed data or read a wrong value. Its checker covers 65 of 155 promises, and it ran no restore and no saturation.
+It found one more bug, which `12b5ab28` has too. After an outage with a slow clock, log time runs at 99% of real time, while a monotonic timer ends a sleep. A sleep of 4 s then spans 3.97 s of `tx.Now`. That is not fixed.
+
+## A test that crashed the race detector
+
+`TestWaitsAboveTheBoundOutlastAFailover` crashed ThreadSanitizer in 48 of 48 runs, with the message of Go's issue 78156. It now runs on one processor, with the same assertions.
+
 ## A test that assumed its leader
 
 `TestClientsKeepTheirCredentialsAfterARestoreFromTheArchive` failed in a full run in which slot 1 led. `token revoke` begins at slot 0, and its client ends that slow attempt, so the same refusal has the code `outcome_unknown`.

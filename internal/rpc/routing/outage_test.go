@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -58,6 +59,8 @@ func (n recoveringNode) GetNodeStatus(context.Context) (*reprisev1.NodeStatus, e
 }
 
 func TestWaitsAboveTheBoundOutlastAFailover(t *testing.T) {
+	// With several processors, the race detector itself crashes in this bubble (go.dev/issue/78156).
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		var hasFailed atomic.Bool
 		topology := &reprisev1.Topology{Groups: []*reprisev1.GroupAddresses{{Addresses: []string{"unused"}}}}
