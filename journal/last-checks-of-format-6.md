@@ -58,3 +58,5 @@ CI does not run `plant`, so nothing shows such a loss when it happens.
 
 At a load of about 200, the full check stopped in scenario 32 of 62: a rebuilt node was still copying its history after the limit of a minute. The record of a stopped run has no final states, so most claims cannot be judged by it.
 It also had 205 duplicates without an original. The first five lay in the upgrade, where a forwarding node can repeat a write and the checker knows of no fault; the others were not examined.
+
+A second run went through all 62 scenarios and two restores. It was interrupted about five minutes after the start of its third restore, while it waited for outcomes to expire. So the full check has not passed on this release.

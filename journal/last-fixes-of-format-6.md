@@ -47,4 +47,4 @@ Both then passed ten runs beside load, unchanged. `TestContractsEndAfterAWakeUpH
 ## Two cores
 
 The packages ran on two cores of a busy machine, at a raised priority, in several parts and on several commits. The simulator's package exceeded Go's default timeout of 10 minutes, so `make test` now allows more below 16 cores.
-`tests/endtoend` passed in 29.5 minutes, `tests/manual` in 17 and `tests/compatibility` in 9.5. The memory was not limited.
+`tests/endtoend` passed in 29.5 minutes, `tests/manual` in 17 and `tests/compatibility` in 9.5. All other packages passed too, the simulator's in 8 minutes when it ran alone. The memory was not limited.
