@@ -60,3 +60,8 @@ At a load of about 200, the full check stopped in scenario 32 of 62: a rebuilt n
 It also had 205 duplicates without an original. The first five lay in the upgrade, where a forwarding node can repeat a write and the checker knows of no fault; the others were not examined.
 
 A second run went through all 62 scenarios and two restores. It was interrupted about five minutes after the start of its third restore, while it waited for outcomes to expire. So the full check has not passed on this release.
+That wait is by design, so the interruption was a mistake. In the partial record, 92 claims and limits hold. These do not, and are not traced:
+
+- 17 duplicates lack an original, probably as above.
+- The p99 with one faulty follower was 185-232 ms instead of 100, and 52 transactions aborted during maintenance. The printed ones had lock timeouts of 1 s. The load average was 90-140.
+- Three claims on restores fail. Their printed violations name a backup that the run had not yet restored.
