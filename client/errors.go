@@ -28,6 +28,9 @@ const (
 	ErrDataLoss Code = "data_loss"
 	// ErrUnavailable means that no leader accepted the request before the context ended.
 	ErrUnavailable Code = "unavailable"
+	// ErrArchiveUnavailable means that an outcome waits for the archive, which is unreachable or slow. The error of a write has the
+	// Code ErrOutcomeUnknown, and matches both.
+	ErrArchiveUnavailable Code = "archive_unavailable"
 	// ErrOverloaded means that a queue or a capacity limit was reached.
 	ErrOverloaded Code = "overloaded"
 	// ErrOutcomeUnknown means that a write may or may not take effect. Retry it with the same ID.
@@ -65,6 +68,7 @@ var codes = map[reprisev1.ErrorCode]Code{
 	rpc.DataLoss:           ErrDataLoss,
 	rpc.NotLeader:          ErrUnavailable,
 	rpc.Unavailable:        ErrUnavailable,
+	rpc.ArchiveUnavailable: ErrArchiveUnavailable,
 	rpc.Overloaded:         ErrOverloaded,
 	rpc.OutcomeUnknown:     ErrOutcomeUnknown,
 	rpc.Unauthenticated:    ErrUnauthenticated,
@@ -78,7 +82,7 @@ type Error struct {
 	Message string
 	cause   error
 
-	isCancellationPending bool
+	isCancellationPending, awaitsArchive bool
 }
 
 // Error implements the error interface.
@@ -89,9 +93,10 @@ func (e *Error) Error() string {
 	return string(e.Code) + ": " + e.Message
 }
 
-// Is reports whether target is the error's Code, or ErrCancellationPending for a pending cancellation.
+// Is reports whether target is the error's Code, ErrCancellationPending for a pending cancellation, or ErrArchiveUnavailable for a
+// write that waits for the archive.
 func (e *Error) Is(target error) bool {
-	return target == e.Code || target == ErrCancellationPending && e.isCancellationPending
+	return target == e.Code || target == ErrCancellationPending && e.isCancellationPending || target == ErrArchiveUnavailable && e.awaitsArchive
 }
 
 // Unwrap returns the reason why retries ended, or nil.
@@ -103,6 +108,14 @@ func newError(err *reprisev1.Error, cause error) error {
 		code = ErrInternal
 	}
 	return &Error{Code: code, Message: err.Message, cause: cause, isCancellationPending: err.GetCancellationPending()}
+}
+
+// newWriteError is newError for the final error of a write.
+func newWriteError(err *reprisev1.Error, cause error) error {
+	if err.Code == rpc.ArchiveUnavailable {
+		return &Error{Code: ErrOutcomeUnknown, Message: err.Message, cause: cause, awaitsArchive: true}
+	}
+	return newError(err, cause)
 }
 
 // convertError converts an error of the router, for a context from bindContext.

@@ -59,7 +59,7 @@ func (c *Client) acquireLongPoll(ctx context.Context, id string, last *Transacti
 		select {
 		case <-ctx.Done():
 		case <-poll.ended:
-			if poll.err == nil && poll.transactions[index].Status == StatusOpen {
+			if poll.err == nil && poll.transactions[index].Status == StatusOpen && !poll.transactions[index].AwaitsArchive {
 				*last = poll.transactions[index]
 				continue
 			}

@@ -43,7 +43,7 @@ type pendingWrite struct {
 
 // newFinalError returns the error of a write that gets no further attempt. cause, unless nil, ended the retries.
 func (w *pendingWrite) newFinalError(cause error) error {
-	return newError(rpc.ToAPIError(w.failures.GetFinalError(w.Kind, w.batcher.group)), cause)
+	return newWriteError(rpc.ToAPIError(w.failures.GetFinalError(w.Kind, w.batcher.group)), cause)
 }
 
 // scopeKey identifies a queue of a batcher. name is set for request.ScopeProgram and request.ScopeWrite.

@@ -97,6 +97,8 @@ type Transaction struct {
 	CancellationPending bool
 	// Overdue means that the transaction is open after its deadline, because a request with effects may have been processed.
 	Overdue bool
+	// AwaitsArchive means that the transaction is open, and that its latest change has waited for the archive for over 5 s.
+	AwaitsArchive bool
 	// Held means that the transaction is open and waits for an operator, after a failure that must not abort it.
 	// Diagnostic is then the cause, such as a panic's value and stack.
 	Held       bool
@@ -164,7 +166,7 @@ func convertTransaction(source *reprisev1.Transaction) Transaction {
 		Held: source.GetHeld(), Diagnostic: source.Diagnostic, Deployment: source.Deployment,
 		SentRequests: convertSentRequests(source.SideEffects.GetSentRequests()), FollowUpID: source.SideEffects.GetFollowUpId(),
 		StageOf: source.GetStageOf(), Stage: int(source.GetStage()),
-		CancellationPending: source.GetCancellationPending(), Overdue: source.GetOverdue(),
+		CancellationPending: source.GetCancellationPending(), Overdue: source.GetOverdue(), AwaitsArchive: source.GetAwaitsArchive(),
 		EndTimeMicros: source.GetEndTimeMicros(), Labels: source.Labels, Interventions: convertInterventions(source.Interventions),
 	}
 }
@@ -179,7 +181,8 @@ func convertTransactions(sources []*reprisev1.Transaction) []Transaction {
 
 // Wait returns the transaction with the given id once it has committed or aborted. It fails with
 // ErrNotFound at once if the transaction has not been started. If the deadline of ctx passes first, it returns
-// the last open state that it has seen, which may be held, together with the error.
+// the last open state that it has seen, which may be held, together with the error. It fails with ErrArchiveUnavailable
+// once the outcome has waited for the archive for 5 s.
 func (c *Client) Wait(ctx context.Context, id string) (Transaction, error) {
 	if err := validation.CheckID(id); err != nil {
 		return Transaction{}, newError(err, nil)

@@ -104,6 +104,8 @@ const (
 	ErrorCode_ERROR_CODE_ALREADY_USED ErrorCode = 12
 	// Refused: a counter or map entry is quarantined until an operator sets its value.
 	ErrorCode_ERROR_CODE_DATA_LOSS ErrorCode = 13
+	// The answer waits for the archive, which is unreachable or slow. A write may have taken effect. Retry once the archive is back.
+	ErrorCode_ERROR_CODE_ARCHIVE_UNAVAILABLE ErrorCode = 14
 )
 
 // Enum value maps for ErrorCode.
@@ -123,6 +125,7 @@ var (
 		11: "ERROR_CODE_CONFLICT",
 		12: "ERROR_CODE_ALREADY_USED",
 		13: "ERROR_CODE_DATA_LOSS",
+		14: "ERROR_CODE_ARCHIVE_UNAVAILABLE",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":         0,
@@ -139,6 +142,7 @@ var (
 		"ERROR_CODE_CONFLICT":            11,
 		"ERROR_CODE_ALREADY_USED":        12,
 		"ERROR_CODE_DATA_LOSS":           13,
+		"ERROR_CODE_ARCHIVE_UNAVAILABLE": 14,
 	}
 )
 
@@ -805,7 +809,7 @@ type WriteResult struct {
 	Error *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// With duplicate: the ID's first use is past the retention period.
 	Expired bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
-	// With duplicate, for a cancellation or a termination: the transaction has the code "cancelled".
+	// With duplicate, for a cancellation or a termination: the transaction has the code "cancelled", or that of this termination.
 	WasCancelled  *bool `protobuf:"varint,10,opt,name=was_cancelled,json=wasCancelled,proto3,oneof" json:"was_cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1062,7 +1066,9 @@ type Transaction struct {
 	// A stage that commits with Continue has an outcome of its own, under a derived ID. This is then the ID of its transaction.
 	StageOf *string `protobuf:"bytes,20,opt,name=stage_of,json=stageOf,proto3,oneof" json:"stage_of,omitempty"`
 	// The number of that stage, counted from 1, or that of the present or aborted stage of a transaction that has continued.
-	Stage         *uint32 `protobuf:"varint,21,opt,name=stage,proto3,oneof" json:"stage,omitempty"`
+	Stage *uint32 `protobuf:"varint,21,opt,name=stage,proto3,oneof" json:"stage,omitempty"`
+	// The transaction is open, and its latest change has waited for the archive for over 5 s.
+	AwaitsArchive *bool `protobuf:"varint,30,opt,name=awaits_archive,json=awaitsArchive,proto3,oneof" json:"awaits_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1248,13 @@ func (x *Transaction) GetStage() uint32 {
 		return *x.Stage
 	}
 	return 0
+}
+
+func (x *Transaction) GetAwaitsArchive() bool {
+	if x != nil && x.AwaitsArchive != nil {
+		return *x.AwaitsArchive
+	}
+	return false
 }
 
 // Intervention is a cancellation, a termination or a resolution that a group has accepted.
@@ -3777,7 +3790,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05sends\x18\x02 \x03(\v2\x17.reprise.v1.WriteResultR\x05sends\x12;\n" +
 	"\fpublications\x18\x03 \x03(\v2\x17.reprise.v1.WriteResultR\fpublications\x12=\n" +
 	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\x12;\n" +
-	"\fterminations\x18\x05 \x03(\v2\x17.reprise.v1.WriteResultR\fterminations\"\xca\a\n" +
+	"\fterminations\x18\x05 \x03(\v2\x17.reprise.v1.WriteResultR\fterminations\"\x89\b\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1d.reprise.v1.TransactionStatusR\x06status\x12\x14\n" +
@@ -3805,7 +3818,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06labels\x18\x12 \x03(\v2#.reprise.v1.Transaction.LabelsEntryR\x06labels\x12>\n" +
 	"\rinterventions\x18\x13 \x03(\v2\x18.reprise.v1.InterventionR\rinterventions\x12\x1e\n" +
 	"\bstage_of\x18\x14 \x01(\tH\x04R\astageOf\x88\x01\x01\x12\x19\n" +
-	"\x05stage\x18\x15 \x01(\rH\x05R\x05stage\x88\x01\x01\x1a9\n" +
+	"\x05stage\x18\x15 \x01(\rH\x05R\x05stage\x88\x01\x01\x12*\n" +
+	"\x0eawaits_archive\x18\x1e \x01(\bH\x06R\rawaitsArchive\x88\x01\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
@@ -3815,7 +3829,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\b_overdueB\x12\n" +
 	"\x10_end_time_microsB\v\n" +
 	"\t_stage_ofB\b\n" +
-	"\x06_stage\"\x8a\x01\n" +
+	"\x06_stageB\x11\n" +
+	"\x0f_awaits_archive\"\x8a\x01\n" +
 	"\fIntervention\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1f\n" +
@@ -4025,7 +4040,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0fPayloadEncoding\x12 \n" +
 	"\x1cPAYLOAD_ENCODING_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15PAYLOAD_ENCODING_JSON\x10\x01\x12\x19\n" +
-	"\x15PAYLOAD_ENCODING_CBOR\x10\x02*\xa3\x03\n" +
+	"\x15PAYLOAD_ENCODING_CBOR\x10\x02*\xc7\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -4041,7 +4056,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x12\x17\n" +
 	"\x13ERROR_CODE_CONFLICT\x10\v\x12\x1b\n" +
 	"\x17ERROR_CODE_ALREADY_USED\x10\f\x12\x18\n" +
-	"\x14ERROR_CODE_DATA_LOSS\x10\r*\x85\x01\n" +
+	"\x14ERROR_CODE_DATA_LOSS\x10\r\x12\"\n" +
+	"\x1eERROR_CODE_ARCHIVE_UNAVAILABLE\x10\x0e*\x85\x01\n" +
 	"\rOverloadScope\x12\x1e\n" +
 	"\x1aOVERLOAD_SCOPE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OVERLOAD_SCOPE_CLASS\x10\x01\x12\x1a\n" +

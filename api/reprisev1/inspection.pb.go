@@ -105,6 +105,8 @@ const (
 	WaitKind_WAIT_KIND_PREPARE WaitKind = 11
 	// The participants' confirmations of an abort.
 	WaitKind_WAIT_KIND_RELEASE WaitKind = 12
+	// The upload of the transaction's latest change to the archive.
+	WaitKind_WAIT_KIND_ARCHIVE WaitKind = 13
 )
 
 // Enum value maps for WaitKind.
@@ -123,6 +125,7 @@ var (
 		10: "WAIT_KIND_VERDICT",
 		11: "WAIT_KIND_PREPARE",
 		12: "WAIT_KIND_RELEASE",
+		13: "WAIT_KIND_ARCHIVE",
 	}
 	WaitKind_value = map[string]int32{
 		"WAIT_KIND_UNSPECIFIED": 0,
@@ -138,6 +141,7 @@ var (
 		"WAIT_KIND_VERDICT":     10,
 		"WAIT_KIND_PREPARE":     11,
 		"WAIT_KIND_RELEASE":     12,
+		"WAIT_KIND_ARCHIVE":     13,
 	}
 )
 
@@ -2708,7 +2712,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x16TRANSACTION_STATE_OPEN\x10\x01\x12\x1a\n" +
 	"\x16TRANSACTION_STATE_HELD\x10\x02\x12\x1f\n" +
 	"\x1bTRANSACTION_STATE_COMMITTED\x10\x03\x12\x1d\n" +
-	"\x19TRANSACTION_STATE_ABORTED\x10\x04*\xb0\x02\n" +
+	"\x19TRANSACTION_STATE_ABORTED\x10\x04*\xc7\x02\n" +
 	"\bWaitKind\x12\x19\n" +
 	"\x15WAIT_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11WAIT_KIND_MESSAGE\x10\x01\x12\x13\n" +
@@ -2723,7 +2727,8 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x11WAIT_KIND_VERDICT\x10\n" +
 	"\x12\x15\n" +
 	"\x11WAIT_KIND_PREPARE\x10\v\x12\x15\n" +
-	"\x11WAIT_KIND_RELEASE\x10\f*\xb1\x01\n" +
+	"\x11WAIT_KIND_RELEASE\x10\f\x12\x15\n" +
+	"\x11WAIT_KIND_ARCHIVE\x10\r*\xb1\x01\n" +
 	"\x10AttestationState\x12\x1d\n" +
 	"\x19ATTESTATION_STATE_PENDING\x10\x00\x12\x1e\n" +
 	"\x1aATTESTATION_STATE_ATTESTED\x10\x01\x12\x1f\n" +

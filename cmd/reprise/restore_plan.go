@@ -159,6 +159,9 @@ func printRestoreSteps(output io.Writer, summary restore.Summary) {
 		fmt.Fprintf(output, "The source has no such cut, so this is the state of cluster %s.\n", summary.PredecessorID)
 	}
 	fmt.Fprintf(output, "Clients must repeat their writes from %s.\n", formatCutTime(summary.CutTime))
+	if summary.RepeatedAbortCount > 0 {
+		fmt.Fprintf(output, "The source has aborted %d transactions in its last moments. They abort again at 'reprise restore resume'.\n", summary.RepeatedAbortCount)
+	}
 	if summary.AbortCount > 0 {
 		fmt.Fprintf(output, "The source has aborted %d transactions after the cut. Their requests are held, and each is quarantined before it commits.\n",
 			summary.AbortCount)

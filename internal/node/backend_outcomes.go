@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	replicarequest "github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/replica"
@@ -81,6 +82,10 @@ func (b backend) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*rep
 			return nil, err
 		}
 		transaction := response.Transactions[0]
+		if transaction.GetAwaitsArchive() {
+			watch.cancelWatch()
+			return nil, rpc.ToAPIError(replicarequest.NewArchiveError(request.Id))
+		}
 		if transaction.Status != reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN || !time.Now().Before(deadline) {
 			watch.cancelWatch()
 			return transaction, nil

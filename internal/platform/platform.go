@@ -54,13 +54,16 @@ const (
 
 	// QueueQuery is the first of the queues for reads of history other than those of QueueLookup.
 	QueueQuery = QueueLoad + LoadQueueCount
-	QueueCount = QueueQuery + QueryQueueCount
+	// QueueArchiveCheck is the first of the queues for the requests that accompany an upload of the log.
+	QueueArchiveCheck = QueueQuery + QueryQueueCount
+	QueueCount        = QueueArchiveCheck + ArchiveCheckQueueCount
 )
 
-// The numbers of queues from QueueLoad and from QueueQuery on.
+// The numbers of queues from QueueLoad, QueueQuery and QueueArchiveCheck on.
 const (
-	LoadQueueCount  = 4
-	QueryQueueCount = 4
+	LoadQueueCount         = 4
+	QueryQueueCount        = 4
+	ArchiveCheckQueueCount = 6
 )
 
 // Loop runs callbacks one at a time. Its methods may be called only from those callbacks.

@@ -23,7 +23,7 @@ var earlyFields = func() (isListed [256]bool) {
 	fields := (&enginepb.Entry{}).ProtoReflect().Descriptor().Fields()
 	for _, name := range []protoreflect.Name{
 		"format_version", "schema_fingerprint", "time", "latest_time", "elapsed_time", "minimum_clock", "random_seed",
-		"control_allowance", "deferred_deadlines", "backlog_allowance", "audit", "audited_ids", "fetch_attesters", "acknowledgments", "barrier_groups", "archive_epoch", "archive_cut_time",
+		"control_allowance", "deferred_deadlines", "backlog_allowance", "audit", "audited_ids", "fetch_attesters", "acknowledgments", "barrier_groups", "archive_epoch", "archived_abort_count",
 		"chunks", "starts", "start_checks", "resolved_scheduled_starts", "messages", "cancellations", "steps",
 		"follows_move", "handover_updates", "fetch_claims", "fetch_updates", "fetch_replies", "decisions",
 	} {

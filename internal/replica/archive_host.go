@@ -50,6 +50,8 @@ type archiveHost struct {
 	// snapshotPoints describes the latest snapshot, and the one that is being written.
 	snapshotPoints []*archive.Point
 	waiters        fifo.Queue[archiveWaiter]
+	// nextNotificationTime is that of notifyOverdueWatchers.
+	nextNotificationTime time.Duration
 }
 
 func newArchiveHost(
@@ -141,6 +143,7 @@ func (h *archiveHost) handleTick() {
 	h.updateRecord()
 	h.announceSeal()
 	h.expireWaiters()
+	h.notifyOverdueWatchers()
 }
 
 func (h *archiveHost) updateRecord() {
@@ -308,7 +311,7 @@ func (h *archiveHost) HandleRelease(cutIndex, releasedIndex uint64) {
 	if h.isRecorded {
 		h.leadership.leader.ReleaseClaims(releasedIndex)
 		h.answerWaiters(cutIndex)
-		h.leadership.leader.ReleaseAborts(h.archiver.GetCutTime())
+		h.leadership.leader.ReleaseAborts(h.archiver.GetArchivedAbortCount())
 	}
 }
 

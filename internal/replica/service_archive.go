@@ -6,12 +6,15 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/format/storeurl"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 const (
 	// archiveWaitTimeout ends a wait, which its client then repeats. It bounds the waits whose clients have gone.
 	archiveWaitTimeout    = 2 * time.Second
 	maxArchiveWaiterCount = 1 << 16
+	// overdueNotificationInterval limits the passes over all watchers of outcomes.
+	overdueNotificationInterval = time.Second
 )
 
 // ArchiveService lets clients wait for the archive.
@@ -62,4 +65,24 @@ func (h *archiveHost) expireWaiters() {
 		cause := fmt.Errorf("the archive has not caught up within %v; see 'reprise cluster status'", archiveWaitTimeout)
 		h.waiters.Pop().done(struct{}{}, h.leadership.newUnavailableError(cause))
 	}
+}
+
+// notifyOverdueWatchers ends the long polls for the outcomes that the archive has delayed for engine.MaxArchiveWait.
+func (h *archiveHost) notifyOverdueWatchers() {
+	state, now := h.machine.state, h.loop.Now()
+	if h.IsLeading() && now >= h.nextNotificationTime && state.GetLongestArchiveWait() == engine.ArchiveWaitOverdue {
+		h.nextNotificationTime = now + overdueNotificationInterval
+		h.leadership.watchers.notifyMatching(func(id string) bool { return state.GetArchiveWait(id) == engine.ArchiveWaitOverdue })
+	}
+}
+
+// checkArchiveWait returns the error of a repeatable write whose answer would show an unarchived abort of the transaction id.
+func checkArchiveWait(state *engine.State, id string) *request.Error {
+	switch state.GetArchiveWait(id) {
+	case engine.ArchiveWaitRecent:
+		return request.NewError(request.OutcomeUnknown, "the latest change of transaction %q waits for the archive; repeat the call", id)
+	case engine.ArchiveWaitOverdue:
+		return request.NewArchiveError(id)
+	}
+	return nil
 }

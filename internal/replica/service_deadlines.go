@@ -42,6 +42,9 @@ func listEndedIDs(machine *stateMachine, changes []*enginepb.DeadlineChange) (id
 		if err := machine.checkShardIsServed(keyspace.GetTransactionShard(change.TransactionId)); err != nil {
 			return nil, err
 		}
+		if err := checkArchiveWait(state, change.TransactionId); err != nil {
+			return nil, err
+		}
 		if number, isOpen := state.FindTransactionNumber(change.TransactionId); !isOpen && state.FindIDReservation(change.TransactionId) != nil {
 			return nil, request.NewError(request.OutcomeUnknown, "transaction %q is about to start; repeat the call", change.TransactionId)
 		} else if !isOpen || state.FindTransaction(number).Phase == enginepb.Phase_PHASE_ABORTING {

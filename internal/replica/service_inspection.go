@@ -96,7 +96,7 @@ func (i *Inspector) CopyHome(id string, done func(*HomeCopy, *request.Error)) {
 	}
 	done = holdAnswer(i.leadership, request.NotLeader, done)
 	home, serving := &HomeCopy{Time: i.machine.state.GetTime(), TimerLag: i.machine.state.GetTimerLag()}, i.leadership.leader
-	if number, isOpen := i.machine.state.FindTransactionNumber(id); isOpen {
+	if number, isOpen := i.machine.state.FindVisibleTransactionNumber(id); isOpen {
 		home.Open, home.Number = i.machine.state.CopyTransaction(number), number
 		home.Deployment = i.copyDeployments()[home.Open.Deployment]
 		t := i.machine.state.FindTransaction(number)

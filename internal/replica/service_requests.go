@@ -32,8 +32,17 @@ func (s *TransactionService) proposeResolutions(resolutions []*enginepb.FetchRes
 	s.leadership.leader.ResolveRequests(resolutions, func(refusals []*request.Error) {
 		if refusals == nil {
 			done(nil, s.leadership.newLostLeaderError("resolved the requests"))
-		} else {
-			answer(refusals, nil)
+			return
 		}
+		for index, refusal := range refusals {
+			if refusal.GetCode() != request.NotFound {
+				continue
+			}
+			if err := checkArchiveWait(s.machine.state, resolutions[index].TransactionId); err != nil {
+				answer(nil, err)
+				return
+			}
+		}
+		answer(refusals, nil)
 	})
 }

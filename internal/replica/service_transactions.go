@@ -46,6 +46,8 @@ func newTransactionService(
 // TransactionStatus is the result of a look-up. It is zero for an unknown ID.
 type TransactionStatus struct {
 	IsOpen, IsHeld, IsCancellationPending, IsOverdue bool
+	// AwaitsArchive is set for engine.ArchiveWaitOverdue.
+	AwaitsArchive bool
 	// Diagnostic describes the cause of a hold. It need not be valid UTF-8.
 	Diagnostic string
 	// DeploymentID is set for a held transaction, and with includeAudit for every open one.
@@ -145,7 +147,7 @@ func (l *lookup) readState(ids []string) (closedIndexes []int) {
 		l.unreadIndexes = l.unreadIndexes[1:]
 		if loadedIndex, isLoaded := l.loadedIndexes[ids[i]]; isLoaded {
 			*status = l.statuses[loadedIndex]
-		} else if number, isOpen := state.FindTransactionNumber(ids[i]); isOpen {
+		} else if number, isOpen := state.FindVisibleTransactionNumber(ids[i]); isOpen {
 			*status, rowBytes = describeOpenTransaction(state, number, l.query.IncludeAudit)
 			if rowBytes > 0 {
 				l.loadedIndexes[ids[i]] = index
@@ -185,13 +187,14 @@ func (l *lookup) finishSlice(err error) {
 // describeOpenTransaction also returns the size of what it has decoded.
 func describeOpenTransaction(state *engine.State, number uint64, includeDeployment bool) (status TransactionStatus, rowBytes int) {
 	status.IsOpen = true
-	if !includeDeployment && !state.HasDelayedAborts() && !state.HasContinued(number) {
+	if !includeDeployment && !state.HasDelayedAborts() && !state.HasContinued(number) && state.GetFirstUnarchivedAbortNumber() == math.MaxInt64 {
 		return status, 0
 	}
 	reader := stateview.NewReader(state)
 	t, _ := reader.FindTransaction(number)
 	stored := state.FindTransaction(number)
 	status.IsCancellationPending, status.IsOverdue = stored.Cancellation.GetIsRequested(), stored.MissedDeadline != 0
+	status.AwaitsArchive = state.ClassifyArchiveWait(stored) == engine.ArchiveWaitOverdue
 	start := engine.FindStageStart(stored.Record)
 	status.CommittedStageCount, status.StageResult = start.GetCommittedStageCount(), slices.Clone(start.GetResult())
 	if t.Status == stateview.Held {

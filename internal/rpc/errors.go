@@ -27,6 +27,7 @@ const (
 	Conflict           = reprisev1.ErrorCode_ERROR_CODE_CONFLICT
 	AlreadyUsed        = reprisev1.ErrorCode_ERROR_CODE_ALREADY_USED
 	DataLoss           = reprisev1.ErrorCode_ERROR_CODE_DATA_LOSS
+	ArchiveUnavailable = reprisev1.ErrorCode_ERROR_CODE_ARCHIVE_UNAVAILABLE
 	Internal           = reprisev1.ErrorCode_ERROR_CODE_INTERNAL
 )
 
@@ -43,6 +44,7 @@ var connectCodes = map[reprisev1.ErrorCode]connect.Code{
 	Conflict:           connect.CodeAlreadyExists,
 	AlreadyUsed:        connect.CodeAlreadyExists,
 	DataLoss:           connect.CodeDataLoss,
+	ArchiveUnavailable: connect.CodeDeadlineExceeded,
 }
 
 // IsRetryable reports whether repeating the request that failed with err can succeed.

@@ -22,6 +22,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/testing/slowstore"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 	"github.com/gendry-freight/reprise/tests/bankcheck/schema"
@@ -31,7 +32,7 @@ var (
 	disasterCount   = flag.Int("disasters", 0, "the number of times that TestBankAndLedgerAgreeAfterDisasters destroys the cluster")
 	isResizing      = flag.Bool("resize", false, "add or drain a group during each disaster")
 	stateCacheBytes = flag.Int("state-cache-bytes", 0, "the setting state_cache_bytes during the disasters, in `bytes`")
-	archiveURL      = flag.String("archive", "", "the `URL` of its archive (default: a temporary directory); with none, it only measures the latency")
+	archiveURL      = flag.String("archive", "", "the `URL` of its archive (default: an S3 service in memory with 150 ms per request); with none, it only measures the latency")
 )
 
 // keyedBank pays once for each pair of an idempotency key and a body. The key alone would hide a request that has left before
@@ -89,7 +90,7 @@ func TestBankAndLedgerAgreeAfterDisasters(t *testing.T) {
 	server := httptest.NewServer(&d.bank)
 	t.Cleanup(server.Close)
 	d.config = localcluster.Config{
-		GroupCount: 2, Binary: filepath.Join(binaryDirectory, "reprise"), Directory: t.TempDir(), Archive: topology.Archive{URL: "file://" + t.TempDir()},
+		GroupCount: 2, Binary: filepath.Join(binaryDirectory, "reprise"), Directory: t.TempDir(), Archive: topology.Archive{URL: slowstore.Start(t).URL},
 		Settings: topology.Settings{StateCacheBytes: *stateCacheBytes},
 		Endpoints: map[string]topology.Endpoint{
 			schema.Idempotent:    {URL: server.URL, Idempotent: true, Timeout: topology.Duration(2 * time.Second)},

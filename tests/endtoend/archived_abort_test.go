@@ -6,10 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/gendry-freight/reprise/internal/localcluster"
-	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -18,17 +16,11 @@ func TestRestoreUndoesNoReportedAbort(t *testing.T) {
 	archiveDirectory, mountPoint := t.TempDir(), filepath.Join(t.TempDir(), "archive")
 	mountDirectory(t, mountPoint, archiveDirectory)
 	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + mountPoint})
-	var id string
-	// An abort that has waited for the timeout may lack its segment.
-	for number, duration := 0, proposals.MaxAbortDelay; duration >= proposals.MaxAbortDelay; number++ {
-		id = fmt.Sprint("original-", number)
-		d.startTransaction(id, "pay", id)
-		d.waitForArchive()
-		startTime := time.Now()
-		_, err := d.client.Cancel(d.ctx, id)
-		d.requireNoError(err)
-		duration = time.Since(startTime)
-	}
+	const id = "original"
+	d.startTransaction(id, "pay", id)
+	d.waitForArchive()
+	_, err := d.client.Cancel(d.ctx, id)
+	d.requireNoError(err)
 	d.requireNoError(os.Remove(mountPoint))
 	d.cluster.Stop()
 	mountDirectory(t, mountPoint, archiveDirectory)

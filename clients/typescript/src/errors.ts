@@ -14,7 +14,7 @@ const REFUSAL_CODES = [
   "overloaded",
 ] as const;
 
-export type ErrorCode = (typeof REFUSAL_CODES)[number] | "outcome_unknown" | "internal";
+export type ErrorCode = (typeof REFUSAL_CODES)[number] | "archive_unavailable" | "outcome_unknown" | "internal";
 
 /** The failure of a call. A write had no effect unless `code` is "outcome_unknown". */
 export class RepriseError extends Error {

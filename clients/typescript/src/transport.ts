@@ -26,6 +26,7 @@ const CONNECT_CODES = new Map<string, ErrorCode>([
   ["failed_precondition", "failed_precondition"],
   ["data_loss", "data_loss"],
   ["unavailable", "unavailable"],
+  ["deadline_exceeded", "archive_unavailable"],
   ["resource_exhausted", "overloaded"],
   ["internal", "internal"],
 ]);

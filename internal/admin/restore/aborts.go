@@ -12,7 +12,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/replica/archive"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
@@ -36,6 +35,7 @@ func (s *ArchiveSource) findAborts(ctx context.Context, options SealOptions) err
 			return err
 		}
 	}
+	ownAbortCount := len(s.plan.Aborts)
 	others, err := s.plan.Cut.ListOtherLogs(s.store, s.plan.Target.ClusterID)
 	if err := search.tolerateDamage(err); err != nil {
 		return err
@@ -45,9 +45,16 @@ func (s *ArchiveSource) findAborts(ctx context.Context, options SealOptions) err
 			return err
 		}
 	}
+	// An earlier cut or another cluster's log may have been left out because of its aborts. A lossy restore must first book replies.
+	if s.plan.Target.Time != 0 || s.plan.Cut.LossCause != "" {
+		ownAbortCount = 0
+	}
+	for index := ownAbortCount; index < len(s.plan.Aborts); index++ {
+		s.plan.Aborts[index].ErrorCode = ""
+	}
 	// The history of a restored cluster repeats that of its source.
 	slices.SortFunc(s.plan.Aborts, func(a, b engine.SourceAbort) int {
-		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.StageCount, b.StageCount))
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.StageCount, b.StageCount), cmp.Compare(b.ErrorCode, a.ErrorCode))
 	})
 	s.plan.Aborts = slices.CompactFunc(s.plan.Aborts, func(a, b engine.SourceAbort) bool { return a.ID == b.ID })
 	return nil
@@ -78,13 +85,12 @@ func (a *abortSearch) searchAfterCut(ctx context.Context, group int) error {
 	if err != nil {
 		return err
 	}
-	// After an ordinary disaster nothing is replayed: an abort that the latest cut lacks is reported only after MaxAbortDelay.
+	// A client sees an abort only once a stored point counts it.
 	point := plan.Cut.Groups[group].Point
-	isRecent := tail.GetLastPoint().GetTime()-point.Time < proposals.MaxAbortDelay.Microseconds()
-	if tail.GetLastIndex() <= point.Index || isRecent && plan.Target.Time == 0 {
+	if tail.GetLastIndex() <= point.Index || tail.GetLastPoint().GetAbortCount() == point.AbortCount {
 		return nil
 	}
-	return a.source.replayAfterCut(ctx, group, a.temporaryDirectory, replayVisitor{visitEntry: a.addEntry})
+	return a.source.replayAfterCut(ctx, group, a.temporaryDirectory, replayVisitor{visitEntry: a.addEntry, visitEnd: a.addUnreportedAborts})
 }
 
 // searchHistory reads the whole history of a group whose log does not continue the cut.
@@ -98,7 +104,13 @@ func (a *abortSearch) searchHistory(ctx context.Context, group archive.Group) er
 		return nil
 	}
 	other := &ArchiveSource{plan: archivePlan{Cut: selection}, store: a.source.store}
-	return other.replayAfterCut(ctx, group.Number, a.temporaryDirectory, replayVisitor{visitEarlierBlock: a.addEncodedBlock, visitEntry: a.addEntry})
+	visitor := replayVisitor{visitEarlierBlock: a.addEncodedBlock, visitEntry: a.addEntry, visitEnd: a.addUnreportedAborts}
+	return other.replayAfterCut(ctx, group.Number, a.temporaryDirectory, visitor)
+}
+
+// addUnreportedAborts covers the aborts whose outcomes follow the end of the archived log. Clients may have seen those.
+func (a *abortSearch) addUnreportedAborts(state *engine.State) {
+	a.source.plan.Aborts = append(a.source.plan.Aborts, state.ListUnreportedAborts()...)
 }
 
 func (a *abortSearch) addEntry(_ uint64, _ *enginepb.Entry, result *engine.Result) {
@@ -115,10 +127,17 @@ func (a *abortSearch) addEncodedBlock(encoded []byte) error {
 }
 
 func (a *abortSearch) addOutcomes(outcomes []*historypb.Outcome) {
+	a.source.plan.Aborts = AppendAborts(a.source.plan.Aborts, outcomes)
+}
+
+// AppendAborts appends the aborts among outcomes.
+func AppendAborts(aborts []engine.SourceAbort, outcomes []*historypb.Outcome) []engine.SourceAbort {
 	for _, outcome := range outcomes {
 		if outcome.ErrorCode != "" {
-			abort := engine.SourceAbort{ID: strings.Clone(outcome.Id), StageCount: rpc.GetCommittedStageCount(outcome)}
-			a.source.plan.Aborts = append(a.source.plan.Aborts, abort)
+			aborts = append(aborts, engine.SourceAbort{
+				ID: strings.Clone(outcome.Id), StageCount: rpc.GetCommittedStageCount(outcome), ErrorCode: strings.Clone(outcome.ErrorCode),
+			})
 		}
 	}
+	return aborts
 }

@@ -238,6 +238,11 @@ func (s *ArchiveSource) GetSummary() Summary {
 	cut := s.plan.Cut
 	earliestTime, _ := cut.GetTimes()
 	summary := Summary{CutTime: time.UnixMicro(earliestTime), LossCause: cut.LossCause, HasOrphanList: cut.HasAllRequests, AbortCount: len(s.plan.Aborts)}
+	for _, abort := range s.plan.Aborts {
+		if abort.ErrorCode != "" {
+			summary.AbortCount, summary.RepeatedAbortCount = summary.AbortCount-1, summary.RepeatedAbortCount+1
+		}
+	}
 	summary.MayInheritHolds = clusterid.GetOrigin(cut.SourceID) != cut.SourceID
 	if sourceID := s.plan.Target.SourceID; sourceID != "" && sourceID != cut.SourceID {
 		summary.PredecessorID = cut.SourceID

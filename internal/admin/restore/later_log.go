@@ -11,13 +11,15 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
-// replayVisitor has the callbacks of replayAfterCut, in their order. The first two may be nil.
+// replayVisitor has the callbacks of replayAfterCut, in their order. All but visitEntry may be nil.
 type replayVisitor struct {
 	// visitEarlierBlock gets the encoded history up to the cut.
 	visitEarlierBlock func([]byte) error
 	visitCut          func(*engine.State) error
 	// visitEntry gets each later entry with commands, and its index.
 	visitEntry func(uint64, *enginepb.Entry, *engine.Result)
+	// visitEnd gets the state after the last archived entry.
+	visitEnd func(*engine.State)
 }
 
 // replayAfterCut replays group to the end of its archived log, in a subdirectory of temporaryDirectory.
@@ -51,7 +53,11 @@ func (s *ArchiveSource) replayAfterCut(ctx context.Context, group int, temporary
 			}
 		}
 		entries := entryRange{selection.LastSequence, tail.GetSequence(), selection.Point.Index + 1, tail.GetLastIndex()}
-		return entries.replayEntries(ctx, source, replay, visitor.visitEntry)
+		err := entries.replayEntries(ctx, source, replay, visitor.visitEntry)
+		if err == nil && visitor.visitEnd != nil {
+			visitor.visitEnd(replay.GetState())
+		}
+		return err
 	})
 	return errors.Join(err, blockErr, os.RemoveAll(workingDirectory))
 }

@@ -48,8 +48,8 @@ type Summary struct {
 	MayInheritHolds bool
 	// HasOrphanList is set if ArchiveSource.ListOrphans can replace those lists.
 	HasOrphanList bool
-	// AbortCount counts the aborts after the cut that ArchiveSource.Seal has found.
-	AbortCount int
+	// ArchiveSource.Seal finds the aborts after the cut. The restored cluster repeats RepeatedAbortCount, and AbortCount wait for an operator.
+	AbortCount, RepeatedAbortCount int
 }
 
 // NewPlan returns the plan for a backup of the cluster with the topology source, whose last node stopped at stopTime.

@@ -25,6 +25,7 @@ const (
 	Conflict
 	AlreadyUsed
 	DataLoss
+	ArchiveUnavailable
 )
 
 // IsRetryable reports whether repeating a request that failed with c can succeed.
@@ -106,4 +107,10 @@ func NewRedirect(shardMapEpoch uint64, format string, arguments ...any) *Error {
 	err := NewError(Unavailable, format, arguments...)
 	err.ShardMapEpoch = shardMapEpoch
 	return err
+}
+
+// NewArchiveError returns the error of a call whose answer the archive delays. It does not say that the transaction has aborted.
+func NewArchiveError(transactionID string) *Error {
+	return NewError(ArchiveUnavailable, "transaction %q has no outcome until the archive has its latest change, and the archive is unreachable "+
+		"or slow; do not replace the transaction, see 'reprise cluster status', and retry", transactionID)
 }

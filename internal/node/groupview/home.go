@@ -168,6 +168,8 @@ var operationWaitKinds = map[programpb.OperationKind]reprisev1.WaitKind{
 // visitWaits calls visit for each wait of t. pending is nil for the engine's own waits.
 func visitWaits(t *enginepb.Transaction, isPaused bool, visit func(kind reprisev1.WaitKind, pending *enginepb.PendingOperation)) {
 	switch {
+	case t.Ending.GetAbortNumber() != 0:
+		visit(reprisev1.WaitKind_WAIT_KIND_ARCHIVE, nil)
 	case t.Phase == enginepb.Phase_PHASE_HELD:
 		visit(reprisev1.WaitKind_WAIT_KIND_MIGRATION, nil)
 	case t.Phase == enginepb.Phase_PHASE_ABORTING:
@@ -212,9 +214,8 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 		}
 	case reprisev1.WaitKind_WAIT_KIND_RELEASE:
 		wait.Description, wait.Groups, wait.TimeoutTimeMicros = "the release of its holds in "+programtext.FormatGroups(ending.Awaited), ending.Awaited, ending.ReleaseTimeoutTime
-		if len(ending.Awaited) == 0 {
-			wait.Description = "the report of its abort, which follows the archive's cut"
-		}
+	case reprisev1.WaitKind_WAIT_KIND_ARCHIVE:
+		wait.Description = "the archive, which must have its latest change; see 'reprise cluster status'"
 	case reprisev1.WaitKind_WAIT_KIND_VERDICT:
 		wait.Description = "the verdict on the replicas' attestations"
 	case reprisev1.WaitKind_WAIT_KIND_PREPARE:
@@ -224,7 +225,7 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 	case reprisev1.WaitKind_WAIT_KIND_STEP:
 		switch {
 		case home.Open.AwaitsArchivedAbort:
-			wait.Description = "the abort of its parent, which the archive's cut must have, and the owners of its keys apply"
+			wait.Description = "the abort of its parent, which the owners of its keys must apply"
 		case home.StepRefusal != "":
 			wait.Description = "capacity for its next step, because " + home.StepRefusal
 		case len(home.BlockingGroups) > 0:

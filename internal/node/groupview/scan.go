@@ -164,6 +164,9 @@ func (s *Scan) AddOpen(slice replica.OpenSlice) error {
 			s.rest = newPosition(scanned.Timer)
 			return nil
 		}
+		if len(scanned.Encoded) == 0 {
+			continue
+		}
 		s.response.ScannedCount++
 		var t enginepb.Transaction
 		if err := t.UnmarshalVTUnsafe(scanned.Encoded); err != nil {

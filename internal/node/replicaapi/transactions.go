@@ -40,7 +40,7 @@ func convertTransactionStatus(group int, id string, status replica.TransactionSt
 		transaction.Status = reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN
 	}
 	transaction.CancellationPending = rpc.ToOptionalFlag(status.IsCancellationPending)
-	transaction.Overdue = rpc.ToOptionalFlag(status.IsOverdue)
+	transaction.Overdue, transaction.AwaitsArchive = rpc.ToOptionalFlag(status.IsOverdue), rpc.ToOptionalFlag(status.AwaitsArchive)
 	if status.CommittedStageCount > 0 {
 		transaction.Stage, transaction.Result = new(status.CommittedStageCount+1), apipayload.New(status.StageResult)
 	}

@@ -21,7 +21,8 @@ const (
 	// pollDelay is how long it stays outside before the leader reads the points of silent groups from the store.
 	pollDelay = 300 * time.Millisecond
 	// A replica that does not lead uploads once the archived log has stood still for followerDelay, plus slotDelay for each
-	// slot before its own. So the survivors of a group archive all that they know to be committed.
+	// slot before its own. So the survivors of a group archive all that they know to be committed. A replica that has had to
+	// search the end of the log adds that duration, so that it does not keep taking the sequence that a new leader has just found.
 	followerDelay = 2 * time.Second
 	slotDelay     = 200 * time.Millisecond
 	// MaxLag is the lag at which the archive counts as failed.
@@ -83,16 +84,16 @@ type Archiver struct {
 	// latest follows the last committed entry. ended has the unarchived ends of epochs before it.
 	latest *Point
 	ended  []*Point
-	// tail is the last segment, if the last attempt has read or created one. That attempt ended at tailTime.
-	tail                        *Header
-	tailTime, nextSealCheckTime time.Duration
+	// tail is the last segment with a receipt, unless the last attempt has failed.
+	tail    *Header
+	uploads uploadPipeline
 	// archivedIndex is the last entry that any replica has seen in the archive. It last grew at progressTime.
 	archivedIndex uint64
 	progressTime  time.Duration
 	// termStartTime is the log time at which this replica began to lead, or zero.
 	termStartTime int64
 
-	isUploading, isPolling bool
+	isPolling bool
 	// failure is that of the last upload. The next one waits for a tick.
 	failure error
 	detach  detachment
@@ -181,70 +182,9 @@ func (a *Archiver) HandleTick() {
 		return
 	}
 	a.termStartTime, a.cut = 0, cutTracker{self: a.cut.self}
-	if a.latest.Index > a.archivedIndex && a.Loop.Now()-a.progressTime >= followerDelay+time.Duration(a.Slot)*slotDelay {
+	if a.latest.Index > a.archivedIndex && a.Loop.Now()-a.progressTime >= followerDelay+time.Duration(a.Slot)*slotDelay+a.uploads.searchDuration {
 		a.startUpload(append(slices.Clip(a.ended), a.latest))
 	}
-}
-
-func (a *Archiver) continueUploads() {
-	if a.failure == nil && a.Host.IsLeading() {
-		a.startUpload(a.ended)
-	}
-}
-
-func (a *Archiver) startUpload(points []*Point) {
-	if a.isStopped || a.isUploading || len(points) == 0 {
-		return
-	}
-	a.isUploading = true
-	startTime, wallTime := a.Loop.Now(), a.Loop.WallTime()
-	request := appendRequest{
-		archivedIndex: a.archivedIndex, points: slices.Clone(points), executables: a.Host.ListExecutables(),
-		bypassesCut: a.cut.getStallDuration(startTime) >= bypassDelay, storedIndexes: slices.Clone(a.cut.storedIndexes),
-		uploadTime: max(a.Host.EstimateTime(), getLast(points).Time),
-	}
-	// Retention may have freed the sequence after an older tail.
-	if startTime-a.tailTime < LeaseDuration {
-		request.tail = a.tail
-	}
-	if startTime >= a.nextSealCheckTime {
-		request.checksSealMark, a.nextSealCheckTime = true, startTime+sealCheckInterval
-	}
-	a.Loop.Submit(platform.QueueArchiveLog, func() func() {
-		tail, isCreated, err := a.writer.appendSegment(request)
-		return func() {
-			if a.isStopped {
-				return
-			}
-			if isCreated {
-				a.Lease.SetExpiryTime(startTime+LeaseDuration, wallTime.Add(LeaseDuration))
-			}
-			a.finishUpload(tail, err)
-		}
-	})
-}
-
-func (a *Archiver) finishUpload(tail *Header, err error) {
-	isLost := errors.Is(err, errLostLog)
-	if isLost {
-		a.Lease.SetExpiryTime(0, time.Time{}) // The lost part may have the released claims.
-	}
-	if err != nil && a.failure == nil && !errors.Is(err, errNeedsSnapshot) || isLost && !errors.Is(a.failure, errLostLog) {
-		a.Logger.Warn("cannot upload the log to the archive; retrying", "error", err)
-	}
-	a.isUploading, a.failure, a.tail = false, err, nil
-	if errors.Is(err, ErrSealed) || errors.Is(err, ErrLostState) {
-		a.Stop()
-		a.Host.Halt(err)
-	}
-	if err != nil {
-		return
-	}
-	a.tail, a.tailTime = tail, a.Loop.Now()
-	a.ObserveArchivedIndex(tail.LastIndex)
-	a.Host.AnnouncePoints(tail.Points)
-	a.ReceivePoints(a.Group.Number, tail.Points)
-	a.continueUploads()
 }
 
 func (a *Archiver) pollSilentGroups() {
@@ -268,6 +208,9 @@ func (a *Archiver) pollSilentGroups() {
 	})
 }
 
+// GetArchivedAbortCount returns the AbortCount of the last point that this group's own log has stored with a receipt, or zero.
+func (a *Archiver) GetArchivedAbortCount() int64 { return a.tail.GetLastPoint().GetAbortCount() }
+
 // GetCutTime returns the time of this group's point in the cut, or zero if that is unknown. Only a leader knows it.
 func (a *Archiver) GetCutTime() int64 { return a.cut.own.GetTime() }
 
@@ -281,22 +224,22 @@ func (a *Archiver) GetLag() time.Duration {
 
 // IsCutOff reports whether this replica has long failed to upload while another one succeeds.
 func (a *Archiver) IsCutOff() bool {
-	return a.GetLag() >= MaxLag && !a.Lease.IsValid() && a.Loop.Now()-a.progressTime < 2*followerDelay && a.archivedIndex > a.tail.GetLastIndex()
+	return a.GetLag() >= MaxLag && !a.Lease.IsValid() && a.Loop.Now()-a.progressTime < 2*followerDelay+maxSearchDuration && a.archivedIndex > a.tail.GetLastIndex()
 }
 
 // FindFault returns the cause of a leader's alarm, or nil.
 func (a *Archiver) FindFault() error {
 	switch lag := a.GetLag().Round(time.Second); {
 	case errors.Is(a.failure, errLostLog):
-		return fmt.Errorf("requests with effects wait, because %w", a.failure)
+		return fmt.Errorf("requests with effects and aborts wait, because %w", a.failure)
 	case a.cut.getStallDuration(a.Loop.Now()) >= bypassDelay && a.Lease.IsValid():
 		return fmt.Errorf("the archive lacks the latest log of another group, so a restore would lose %v and hold the requests with effects", lag)
 	case lag < MaxLag:
 		return a.snapshots.findFault()
 	case a.failure != nil:
-		return fmt.Errorf("the archive lags by %v, and requests with effects wait: %w", lag, cmp.Or(a.snapshots.failure, a.failure))
+		return fmt.Errorf("the archive lags by %v, and requests with effects and aborts wait: %w", lag, cmp.Or(a.snapshots.failure, a.failure))
 	default:
-		return fmt.Errorf("the archive lags by %v, and requests with effects wait: uploads are slow", lag)
+		return fmt.Errorf("the archive lags by %v, and requests with effects and aborts wait: uploads are slow", lag)
 	}
 }
 

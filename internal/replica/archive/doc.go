@@ -27,6 +27,8 @@
 //  4. A request leaves only within LeaseDuration of the start of its leader's last upload, so a sealed source stops.
 //  5. A restore is exact if no timeline has a released claim beyond its cut, the receipts prove that each log is complete,
 //     and each log ends shortly before the source's stop. Any other holds all requests with effects.
+//  6. A client or a program learns of an abort only once a stored point of its own group counts it. That point can be outside the
+//     cut, so a restore reads the aborts of each log up to its end.
 //
 // Epochs only make the cut advance. A leader logs a frame under at least its sender's epoch, so the ends of one epoch in
 // all groups form a cut. Without that alignment, each point would depend on a later one of another group.

@@ -55,16 +55,17 @@ type appendRequest struct {
 	// storedIndexes has a stored entry of each group, or zero.
 	storedIndexes []uint64
 	// points is not empty. The segment ends at the last one, or at maxSegmentBytes.
-	points                      []*Point
-	executables                 []Executable
-	bypassesCut, checksSealMark bool
-	uploadTime                  int64
+	points      []*Point
+	executables []Executable
+	bypassesCut bool
+	uploadTime  int64
 }
 
-// appendSegment returns the end of the archived log. It creates no segment if that has all of request.points.
+// appendSegment returns the end of the archived log. It creates no segment if that has all of request.points. A created segment
+// has no receipt yet.
 func (w *logWriter) appendSegment(request appendRequest) (tail *Header, isCreated bool, err error) {
 	tail, lastIndex := request.tail, getLast(request.points).Index
-	if tail == nil || request.checksSealMark {
+	if tail == nil {
 		err = w.checkSealMark()
 	}
 	if tail == nil && err == nil {
@@ -99,9 +100,6 @@ func (w *logWriter) appendSegment(request appendRequest) (tail *Header, isCreate
 		header.BypassedPoint = header.LastPoint
 	}
 	if err := w.createSegment(header, entries); err != nil {
-		return nil, false, err
-	}
-	if err := w.confirmSegment(header); err != nil {
 		return nil, false, err
 	}
 	return header, true, nil

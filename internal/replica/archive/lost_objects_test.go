@@ -80,12 +80,16 @@ func TestReplicaThatFindsARollbackLeavesEvidence(t *testing.T) {
 			return appendRequest{tail: tail, archivedIndex: index - 1, points: []*Point{{Index: index, Time: int64(index) << 30, Streams: []*archivepb.Stream{{}}}}}
 		}
 		tail, _, err := writer.appendSegment(newRequest(3, &Header{Sequence: 2, LastIndex: 2, FormatVersion: formatversion.Latest}))
-		testkit.RequireNoError(t, errors.Join(err, group.Store.Delete(group.getSegmentName(3)), group.Store.Delete(group.getSegmentReceiptName(3))))
+		testkit.RequireNoError(t, errors.Join(err, group.Store.Delete(group.getSegmentName(3))))
 		if !hasCachedTail {
 			tail = nil
 		}
 		for _, tail := range []*Header{tail, nil} {
-			if _, _, err := writer.appendSegment(newRequest(4, tail)); !errors.Is(err, errLostLog) {
+			created, _, err := writer.appendSegment(newRequest(4, tail))
+			if err == nil {
+				err = group.confirmSegment(created, false)
+			}
+			if !errors.Is(err, errLostLog) {
 				t.Errorf("%s: the upload returns %v, expected %v", name, err, errLostLog)
 			}
 		}
@@ -100,7 +104,7 @@ func TestSegmentInAnotherStoreGetsNoReceiptAfterTheMountHasReturned(t *testing.T
 	group := storeIdleGroups(t, time.Second).GetGroup(0)
 	other, header := Timeline{&simulation.ObjectStore{}, group.ClusterID}.GetGroup(0), &Header{Sequence: 3, FirstIndex: 3, LastIndex: 3}
 	testkit.RequireNoError(t, other.createSegment(header, nil))
-	if err := group.confirmSegment(header); err == nil {
+	if err := group.confirmSegment(header, false); err == nil {
 		t.Error("a segment that the store lacks is confirmed, expected an error")
 	}
 	if tail, _, err := group.readConfirmedTail(); err != nil || tail.Sequence != 2 {

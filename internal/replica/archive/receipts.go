@@ -35,20 +35,35 @@ func encodeReceipt(header *Header) []byte {
 	return wire.Encode(&Header{Sequence: header.Sequence, Successor: header.Successor, LastIndex: header.LastIndex})
 }
 
-// confirmSegment creates the receipt of a stored segment or seal. It fails if the sequence has had another one.
+// listConfirmationChecks returns the independent requests that must follow the creation of a segment.
 //
-// A successful creation does not prove that the store is still the same, and complete. So a segment gets its receipt only if its
-// predecessor exists afterwards, and is part of the log. Otherwise it stays without one, as evidence for a restore, and no replica continues after it.
-func (g Group) confirmSegment(header *Header) error {
-	if header.Successor == "" && header.Sequence > 1 {
-		if err := g.checkPredecessor(header.Sequence); err != nil {
-			return markLostLog(err)
-		}
-		// The store may have been another one only during the creation. The next attempt then creates the segment again.
-		if err := checkObject(g.Store, g.getSegmentName(header.Sequence)); err != nil {
-			return err
-		}
+// A successful creation does not prove that the store is still the same, and complete. So a segment counts only if its predecessor exists
+// afterwards, and is part of the log. Otherwise it stays as evidence for a restore, and no replica continues after it.
+func (g Group) listConfirmationChecks(header *Header) []func() error {
+	if header.Successor != "" || header.Sequence <= 1 {
+		return nil
 	}
+	return []func() error{
+		func() error { return markLostLog(checkObject(g.Store, g.getSegmentName(header.Sequence-1))) },
+		func() error { return markLostLog(g.checkPredecessorReceipt(header.Sequence)) },
+		// The store may have been another one only during the creation. The next attempt then creates the segment again.
+		func() error { return checkObject(g.Store, g.getSegmentName(header.Sequence)) },
+	}
+}
+
+// checkPredecessorReceipt requires more than the existence of the segment before sequence, because the uploads of several replicas can
+// reach another store, where they would confirm each other. The first of those has no receipt. A store that has only lost its receipts,
+// or has a new witness or an earlier format, still has all that a restore needs.
+func (g Group) checkPredecessorReceipt(sequence uint64) error {
+	hasReceipt, err := g.Store.HasObject(g.getSegmentReceiptName(sequence - 1))
+	if err == nil && !hasReceipt {
+		_, err = g.checkLatestObjects(sequence)
+	}
+	return err
+}
+
+// createReceipt fails if the sequence of a stored segment or seal has had another one.
+func (g Group) createReceipt(header *Header) error {
 	err := createObject(g.Store, g.getSegmentReceiptName(header.Sequence), disk.EncodeChecksummed(objectVersion, encodeReceipt(header)))
 	if errors.Is(err, fs.ErrExist) {
 		_, err = g.checkReceipt(header)
@@ -56,18 +71,18 @@ func (g Group) confirmSegment(header *Header) error {
 	return err
 }
 
-// checkPredecessor requires more than the existence of the segment before sequence, because the uploads of several replicas can
-// reach another store, where they would confirm each other. None of those has a receipt. A store that has only lost its receipts,
-// or has a new witness or an earlier format, still has all that a restore needs.
-func (g Group) checkPredecessor(sequence uint64) error {
-	if err := checkObject(g.Store, g.getSegmentName(sequence-1)); err != nil {
-		return err
+// confirmSegment completes the upload of a stored segment or seal, whose uploader may have failed at any point. An existing receipt
+// does not replace the checks, which may have run beside its creation.
+func (g Group) confirmSegment(header *Header, hasReceipt bool) error {
+	for _, check := range g.listConfirmationChecks(header) {
+		if err := check(); err != nil {
+			return err
+		}
 	}
-	hasReceipt, err := g.Store.HasObject(g.getSegmentReceiptName(sequence - 1))
-	if err == nil && !hasReceipt {
-		_, err = g.checkLatestObjects(sequence)
+	if hasReceipt {
+		return nil
 	}
-	return err
+	return g.createReceipt(header)
 }
 
 // checkReceipt returns an error if the receipt for the sequence of header belongs to another segment.
@@ -84,15 +99,27 @@ func (g Group) checkReceipt(header *Header) (exists bool, err error) {
 	}
 }
 
-// readConfirmedTail is ReadTail for a replica. The uploader of the tail may have failed before its receipt.
+// readConfirmedTail is ReadTail for a replica. It confirms the segments from the last one with a receipt on.
 func (g Group) readConfirmedTail() (tail *Header, successor string, err error) {
 	tail, successor, err = g.ReadTail()
 	if err != nil || tail == nil || successor != "" {
 		return nil, successor, markLostLog(err)
 	}
+	headers := []*Header{tail}
 	hasReceipt, err := g.checkReceipt(tail)
-	if err == nil && !hasReceipt {
-		err = g.confirmSegment(tail)
+	for err == nil && !hasReceipt && len(headers) <= maxUnconfirmedCount && headers[0].Sequence > 1 {
+		var previous *Header
+		previous, err = g.readHeader(headers[0].Sequence - 1)
+		if IsDamage(err) {
+			err = nil // The checks of its successor decide.
+			break
+		} else if err == nil {
+			headers = slices.Insert(headers, 0, previous)
+			hasReceipt, err = g.checkReceipt(previous)
+		}
+	}
+	for position := 0; err == nil && position < len(headers); position++ {
+		err = g.confirmSegment(headers[position], hasReceipt && position == 0)
 	}
 	if err != nil {
 		return nil, "", err
@@ -111,16 +138,16 @@ func (g Group) readReachedIndex() (uint64, error) {
 	return slices.Max(append(indexes, 0)), err
 }
 
-// hasCurrentReceipts reports whether the receipts would reveal the loss of a segment after tail. Each segment follows the receipt
-// of its predecessor, so only the last one may lack its own.
-func (g Group) hasCurrentReceipts(tail *Header) (bool, error) {
-	if tail.GetSequence() <= 1 {
+// hasCurrentReceipts reports whether the receipts would reveal the loss of a segment after tail. Only the last maxUnconfirmedCount
+// segments may lack their own.
+func (g Group) hasCurrentReceipts(tail *Header) (exists bool, err error) {
+	if tail.GetSequence() <= maxUnconfirmedCount {
 		return true, nil
 	}
-	if exists, err := g.Store.HasObject(g.getSegmentReceiptName(tail.Sequence - 1)); exists || err != nil {
-		return exists, err
+	for sequence := tail.Sequence; !exists && err == nil && sequence >= tail.Sequence-maxUnconfirmedCount; sequence-- {
+		exists, err = g.Store.HasObject(g.getSegmentReceiptName(sequence))
 	}
-	return g.Store.HasObject(g.getSegmentReceiptName(tail.Sequence)) // Retention may have deleted the predecessor.
+	return exists, err
 }
 
 // findLastSequence returns the highest sequence that a segment or a seal has had, or zero. Its object may be missing.

@@ -88,7 +88,7 @@ func storePoints(t *testing.T, group Group, points []*Point) {
 	testkit.RequireNoError(t, group.createSnapshot(&Snapshot{Number: 1, Point: &Point{}, FormatVersion: formatversion.Latest, InitialGroupCount: 2}))
 	for _, point := range points {
 		header := &Header{Sequence: point.Index, FirstIndex: point.Index, LastIndex: point.Index, Points: []*Point{point}, LastPoint: point}
-		testkit.RequireNoError(t, errors.Join(group.createSegment(header, nil), group.confirmSegment(header)))
+		testkit.RequireNoError(t, errors.Join(group.createSegment(header, nil), group.confirmSegment(header, false)))
 	}
 }
 

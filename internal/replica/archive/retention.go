@@ -54,7 +54,7 @@ func (g Group) deleteListed(directory string, isObsolete func(name string) bool)
 	return err
 }
 
-// deleteSegmentsBefore keeps the segment that has the entry at index, and the last two, which confirmSegment needs.
+// deleteSegmentsBefore keeps the segment that has the entry at index, and the last ones, which readConfirmedTail needs.
 func (g Group) deleteSegmentsBefore(index uint64) error {
 	tail, _, tailErr := g.ReadTail()
 	sequence, err := g.findFirstSequence()
@@ -62,7 +62,7 @@ func (g Group) deleteSegmentsBefore(index uint64) error {
 		return cmp.Or(err, tailErr)
 	}
 	keptSequence, err := g.searchSegments(sequence, tail.Sequence, func(header *Header) bool { return header.LastIndex >= index })
-	for firstSequence := sequence; err == nil && sequence < min(keptSequence, tail.Sequence-1); sequence++ {
+	for firstSequence := sequence; err == nil && sequence < keptSequence && sequence+maxUnconfirmedCount+1 < tail.Sequence; sequence++ {
 		if sequence == firstSequence+maxDeletionCount {
 			return errRetentionIncomplete
 		}

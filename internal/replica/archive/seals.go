@@ -88,12 +88,12 @@ func (g Group) sealLog(successor string) error {
 			return err
 		}
 		if last, _ := g.readHeader(sequence); last.GetSuccessor() != "" {
-			return g.confirmSegment(last)
+			return g.createReceipt(last)
 		}
 		for offset := range uint64(maxSealAttemptCount) {
 			seal := &Header{Sequence: sequence + 1 + offset, Successor: successor}
 			if err := g.createSegment(seal, nil); err == nil {
-				return g.confirmSegment(seal)
+				return g.createReceipt(seal)
 			} else if !errors.Is(err, fs.ErrExist) {
 				return err
 			}

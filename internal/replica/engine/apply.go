@@ -108,7 +108,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
 	// and each grant compares its time with the timeout.
 	s.runControl(int(entry.ControlAllowance), entry.DeferredDeadlines)
-	s.timers.FireArchivalTimers(entry.ArchiveCutTime)
+	s.timers.FireArchivalTimers(entry.ArchivedAbortCount)
 	s.advanceMoves(entry)
 	s.advanceUpgrade(entry)
 	s.result.DeploymentsChanged = s.catalog.GetDeploymentRevision() != revision

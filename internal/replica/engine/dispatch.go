@@ -161,6 +161,8 @@ func (s *State) handleTimer(timer timers.Timer) {
 		s.home.ExpireRelease(subject)
 	case timers.Archival:
 		s.home.HandleArchivedAbort(subject)
+	case timers.SourceAbort:
+		s.home.RepeatSourceAbort(subject)
 	case timers.Withdrawal:
 		s.home.WithdrawPositions(subject)
 	case timers.QuarantinedRequest:

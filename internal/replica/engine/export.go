@@ -42,7 +42,7 @@ func (s *State) exportHeader() *exportpb.Header {
 	header := &exportpb.Header{
 		FormatVersion: formatversion.Latest, Group: uint32(s.shared.Group), GroupCount: uint32(s.shared.ShardMap.GetGroupCount()),
 		Time: root.Time, MonotonicTime: root.MonotonicTime, Clock: root.Clock,
-		Sequence: root.Sequence, PublicationSequence: root.PublicationSequence,
+		Sequence: root.Sequence, PublicationSequence: root.PublicationSequence, AbortCount: root.AbortCount,
 		HistorySequence: root.HistorySequence, HistoryHash: root.HistoryHash,
 		LastVersion2HistorySequence: root.LastVersion2HistorySequence, BackupEpoch: root.BackupCut.GetEpoch(),
 		Restorations: s.restoration.ExportRestorations(),

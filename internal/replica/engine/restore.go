@@ -63,7 +63,7 @@ func (o *RestoreOptions) AddAnsweredKeys(transactionID string, record []byte) {
 	o.AnsweredKeys, o.ambiguousKeys = append(o.AnsweredKeys, keys...), append(o.ambiguousKeys, ambiguous...)
 }
 
-// SourceAbort is a transaction whose abort the source has reported after the cut.
+// SourceAbort is a transaction that the source has aborted after the cut.
 type SourceAbort = restoration.SourceAbort
 
 // MarkRestored turns a state that was loaded from a backup into the initial state of a new cluster's group.
@@ -95,6 +95,9 @@ func (s *State) MarkRestored(options RestoreOptions) {
 	}
 	if options.IsExact {
 		s.home.HoldUnrepeatableRequests()
+		for _, abort := range options.SourceAborts {
+			s.home.ScheduleSourceAbort(abort.ID)
+		}
 		return
 	}
 	s.home.HoldSourceRequests()

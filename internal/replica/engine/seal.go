@@ -84,6 +84,8 @@ func (s *State) DescribeUnsettledWork() string {
 		return "unchecked starts of child transactions"
 	case s.channel.HasFences() || s.participant.HasPrepares() || s.counter.HasWaiters():
 		return "prepared transactions"
+	case s.GetFirstUnarchivedAbortNumber() != math.MaxInt64:
+		return "aborts that the archive lacks"
 	case s.home.AwaitsDecisions():
 		return "transactions without a verdict"
 	}
@@ -141,7 +143,7 @@ func (s *State) modifyOutsideLog(numbers []uint64, modify func(number uint64)) *
 
 // newSettlingEntry returns an entry with all chunks and acknowledgments that are in flight to this group.
 func (s *State) newSettlingEntry(states []*State, change *enginepb.PhaseChange) *enginepb.Entry {
-	entry := &enginepb.Entry{PhaseChange: change, ControlAllowance: settlingAllowance, BacklogAllowance: settlingAllowance}
+	entry := &enginepb.Entry{PhaseChange: change, ControlAllowance: settlingAllowance, BacklogAllowance: settlingAllowance, ArchivedAbortCount: math.MaxInt64}
 	for source, sender := range iterateStates(states) {
 		if source >= s.shared.GroupCount {
 			continue // This group has yet to learn of the sender.

@@ -7,9 +7,9 @@ func (l *Leader) ReleaseClaims(index uint64) {
 	l.postToDispatcher(func(d *dispatcher) { d.fetches.ReleaseClaims(index) })
 }
 
-// ReleaseAborts permits the reports of the aborts that were decided before cutTime.
-func (l *Leader) ReleaseAborts(cutTime int64) {
-	l.postToDispatcher(func(d *dispatcher) { d.archiveEpochs.SetCutTime(cutTime) })
+// ReleaseAborts permits the reports of the aborts up to the number abortCount.
+func (l *Leader) ReleaseAborts(abortCount int64) {
+	l.postToDispatcher(func(d *dispatcher) { d.archiveEpochs.SetArchivedAbortCount(abortCount) })
 }
 
 // AwaitArchiveEpoch is proposals.ArchiveEpochs.AwaitEnd.
@@ -18,7 +18,7 @@ func (l *Leader) AwaitArchiveEpoch() {
 }
 
 func (d *dispatcher) endDueArchiveEpoch() {
-	d.archiveEpochs.AdvanceAborts(d.state.UnarchivedAbortTime, d.clock.GetTime)
+	d.archiveEpochs.AdvanceAborts(d.state.FirstUnarchivedAbortNumber, d.state.Configuration != nil && !d.state.HasArchive())
 	if d.state.HasArchive() {
 		d.archiveEpochs.EndDueEpoch()
 	}

@@ -43,8 +43,9 @@ type AppliedEntry struct {
 
 // Cancellation is the result of a cancellation, and whether its transaction is open after the entry.
 type Cancellation struct {
-	Status engine.CancelStatus
-	IsOpen bool
+	Status      engine.CancelStatus
+	IsOpen      bool
+	ArchiveWait engine.ArchiveWait
 }
 
 // Copier copies parts of the state for the scheduling stage, during one term.
@@ -79,7 +80,7 @@ func (c *Copier) updateSummary() {
 	s, state := &c.summary, c.state
 	s.Time, s.Usage, s.HasBacklog = state.GetTime(), state.GetUsage(), state.HasBacklog()
 	s.IsQuiesced = state.IsQuiesced()
-	s.AwaitsResumption, s.UnarchivedAbortTime = state.AwaitsResumption(), state.GetUnarchivedAbortTime()
+	s.AwaitsResumption, s.FirstUnarchivedAbortNumber = state.AwaitsResumption(), state.GetFirstUnarchivedAbortNumber()
 	s.nextTimerTime, s.monotonicTimerDelay = state.GetNextTimerTime(), state.GetMonotonicTimerDelay()
 	// Apply replaces the configuration instead of modifying it.
 	s.BackupEpoch, s.Configuration = state.GetBackupCut().GetEpoch(), state.GetConfiguration()

@@ -61,7 +61,7 @@ func (r Reader) FindTransaction(number uint64) (view Transaction, isOpen bool) {
 func (r Reader) GetCancellation(id string, status engine.CancelStatus) Cancellation {
 	_, isOpen := r.state.FindTransactionNumber(id)
 	if !isOpen || !status.IsUndecided() {
-		return Cancellation{status, isOpen}
+		return Cancellation{status, isOpen, r.state.GetArchiveWait(id)}
 	}
 	switch present, _ := r.state.GetCancelStatus(id); {
 	case status == engine.CancelJoined && present == engine.CancelPending:
@@ -70,7 +70,7 @@ func (r Reader) GetCancellation(id string, status engine.CancelStatus) Cancellat
 	default:
 		status = present
 	}
-	return Cancellation{status, isOpen}
+	return Cancellation{status, isOpen, r.state.GetArchiveWait(id)}
 }
 
 // FindFetch returns the pending fetch with the given key.

@@ -22,10 +22,10 @@ type Summary struct {
 	BackupEpoch uint64
 	// AwaitsResumption is engine.State.AwaitsResumption.
 	AwaitsResumption bool
-	// UnarchivedAbortTime is engine.State.GetUnarchivedAbortTime.
-	UnarchivedAbortTime int64
-	Configuration       *enginepb.Configuration
-	Exclusion           *enginepb.Exclusion
+	// FirstUnarchivedAbortNumber is the result of the engine.State's method.
+	FirstUnarchivedAbortNumber int64
+	Configuration              *enginepb.Configuration
+	Exclusion                  *enginepb.Exclusion
 	// IsQuiesced is the result of engine.State.IsQuiesced.
 	IsQuiesced bool
 	HasBacklog bool

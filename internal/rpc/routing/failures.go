@@ -7,7 +7,7 @@ import (
 
 // WriteFailures summarizes the failed attempts of one write. The zero value has none.
 //
-// Invariant: once an attempt may have taken effect, the write ends in success, CONFLICT or OUTCOME_UNKNOWN. A conflict
+// Invariant: once an attempt may have taken effect, the write ends in success, CONFLICT, OUTCOME_UNKNOWN or ARCHIVE_UNAVAILABLE. A conflict
 // proves that the ID belongs to another write; a cancellation may also end in FAILED_PRECONDITION, if the transaction has
 // committed or every attempt was answered. Any other refusal says nothing about the earlier attempt.
 type WriteFailures struct {
@@ -42,7 +42,7 @@ func (f *WriteFailures) IsDuplicate(result request.WriteResult) bool {
 // GetFinalError returns the error to report when no further attempt on group will be made.
 func (f *WriteFailures) GetFinalError(kind request.WriteKind, group int) *request.Error {
 	switch code := f.lastErr.GetCode(); {
-	case code == request.Conflict, code == request.AlreadyUsed:
+	case code == request.Conflict, code == request.AlreadyUsed, code == request.ArchiveUnavailable:
 		return f.lastErr
 	case code == request.FailedPrecondition && kind.IsAbort():
 		if !f.mayArriveLater || !f.lastErr.MayCancelLater {

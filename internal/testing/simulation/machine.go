@@ -40,6 +40,8 @@ type Machine struct {
 	isDiskStalled bool
 	diskDelay     time.Duration
 	logDelay      time.Duration
+	// jobDuration is the sum of the arguments of ExtendJob in the present job.
+	jobDuration time.Duration
 
 	factory Factory
 	process *process // Nil if none is running.
@@ -64,6 +66,9 @@ func (w *World) GetMachine(id platform.NodeID) *Machine {
 	w.machineByID[id] = m
 	return m
 }
+
+// ExtendJob delays the completion of the running job, and the next job of its queue. The job itself still runs in one instant.
+func (m *Machine) ExtendJob(duration time.Duration) { m.jobDuration += duration }
 
 // GetID returns the machine's node ID.
 func (m *Machine) GetID() platform.NodeID { return m.id }

@@ -29,6 +29,8 @@ type jobQueue struct {
 	jobs           []func() func()
 	completions    []func()
 	isJobScheduled bool
+	// idleTime is when the last job has ended; see Machine.ExtendJob.
+	idleTime time.Duration
 }
 
 func newProcess(machine *Machine) *process {
@@ -88,7 +90,7 @@ func (p *process) scheduleJob(q *jobQueue) {
 		return
 	}
 	q.isJobScheduled = true
-	delay := p.machine.diskDelay + p.world.drawSkewedDelay(p.world.timing.MaxJobDelay)
+	delay := max(0, q.idleTime-p.world.now) + p.machine.diskDelay + p.world.drawSkewedDelay(p.world.timing.MaxJobDelay)
 	if q == &p.queues[platform.QueueLog] {
 		delay += p.machine.logDelay
 	}
@@ -100,9 +102,12 @@ func (p *process) runJob(q *jobQueue) {
 	if p.machine.isDiskStalled {
 		return
 	}
-	if completion := popFirst(&q.jobs)(); completion != nil {
+	p.machine.jobDuration = 0
+	completion := popFirst(&q.jobs)()
+	q.idleTime = p.world.now + p.machine.jobDuration
+	if completion != nil {
 		q.completions = append(q.completions, completion)
-		p.scheduleCallback(p.world.drawDelay(p.world.timing.MaxCompletionDelay), func() { popFirst(&q.completions)() })
+		p.scheduleCallback(p.machine.jobDuration+p.world.drawDelay(p.world.timing.MaxCompletionDelay), func() { popFirst(&q.completions)() })
 	}
 	p.scheduleJob(q)
 }

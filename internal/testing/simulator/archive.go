@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/archive"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -19,9 +21,13 @@ import (
 )
 
 // ArchiveURL is that of a cluster with Options.HasArchive.
-const ArchiveURL = "file:///archive"
+const ArchiveURL = "s3://archive"
 
-// Archive is the store of a cluster, and the check that no request with effects leaves before a restore would know of it.
+// ArchiveLatency is the initial Archive.Latency. Amazon states 100-200 ms for small objects in S3.
+const ArchiveLatency = 150 * time.Millisecond
+
+// Archive is the store of a cluster, and the check that no request with effects leaves, and no abort is reported, before a
+// restore would know of it.
 // The exported fields may be changed at any time.
 type Archive struct {
 	Store simulation.ObjectStore
@@ -31,9 +37,13 @@ type Archive struct {
 	IsUnreachable func(*Node) bool
 	// FailureProbability applies to each call. Half of the failed creations have stored their object.
 	FailureProbability float64
+	// Latency is the duration of each call.
+	Latency time.Duration
 
 	// claimIndexes has the last entry that has claimed each idempotency key.
 	claimIndexes map[string]uint64
+	// abortIndexes has the entry that has decided each unreported abort.
+	abortIndexes map[string]uint64
 }
 
 var errArchiveUnreachable = errors.New("the simulated archive is unreachable")
@@ -45,6 +55,7 @@ func (n *Node) openStore(string) (platform.ObjectStore, error) { return archiveC
 
 func callStore[Result any](a archiveConnection, call func(platform.ObjectStore) (Result, error)) (result Result, err error) {
 	c := a.node.cluster
+	a.node.Machine.ExtendJob(c.Archive.Latency)
 	if c.Archive.IsUnreachable != nil && c.Archive.IsUnreachable(a.node) || c.drawChance(c.Archive.FailureProbability/2) {
 		return result, errArchiveUnreachable
 	}
@@ -94,6 +105,25 @@ func (a *Archive) recordClaims(index uint64, entry *enginepb.Entry, state *engin
 				a.claimIndexes[key] = index
 			}
 		}
+	}
+}
+
+// checkAborts takes the committed entry at index, and the checker's state after it. It assumes a disaster as soon as an outcome exists.
+func (a *Archive) checkAborts(index uint64, outcomes []*historypb.Outcome, state *engine.State) {
+	for _, outcome := range outcomes {
+		abortIndex := cmp.Or(a.abortIndexes[outcome.Id], index)
+		delete(a.abortIndexes, outcome.Id)
+		if outcome.ErrorCode == "" || state.GetConfiguration().GetArchiveUrl() == "" {
+			continue
+		}
+		tail, _, err := archive.Timeline{Store: &a.Store, ClusterID: clusterID}.GetGroup(state.GetGroup()).ReadTail()
+		if tail.GetLastIndex() < abortIndex {
+			checker.Fail(checker.CheckArchive, "entry %d reports the abort of %q in entry %d, but the archived log ends at entry %d, with the error %v",
+				index, outcome.Id, abortIndex, tail.GetLastIndex(), err)
+		}
+	}
+	for _, abort := range state.ListUnreportedAborts() {
+		a.abortIndexes[abort.ID] = cmp.Or(a.abortIndexes[abort.ID], index)
 	}
 }
 

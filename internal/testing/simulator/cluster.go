@@ -129,6 +129,7 @@ func newCluster(options Options) *Cluster {
 	}
 	if options.HasArchive {
 		c.Archive.Declaration.URL, c.Archive.claimIndexes = ArchiveURL, map[string]uint64{}
+		c.Archive.Latency, c.Archive.abortIndexes = ArchiveLatency, map[string]uint64{}
 	}
 	c.Checker = checker.New(checker.Config{
 		GroupCount: options.GroupCount, AddedGroupCount: options.AddedGroupCount, Coverage: c.coverage, Execute: c.runtimes.executeReference,

@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
@@ -225,7 +226,8 @@ func (c *Cluster) probeAbsence() {
 		c.Start(id, script.ProgramName, sleep, probeDeadline).OnResult = func(*reprisev1.WriteResult) {
 			leader := c.FindLeader(group)
 			c.Schedule(probeDeadline+maxProbeDelay, func() {
-				if _, isOpen := c.Checker.GetState(group).FindTransactionNumber(id); isOpen && leader != nil && leader == c.FindLeader(group) {
+				state := c.Checker.GetState(group)
+				if _, isOpen := state.FindTransactionNumber(id); isOpen && state.GetArchiveWait(id) == engine.ArchiveWaitNone && leader != nil && leader == c.FindLeader(group) {
 					checker.Fail(checker.CheckTime, "transaction %q is open %v after its deadline", id, maxProbeDelay)
 				}
 			})

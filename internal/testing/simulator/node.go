@@ -212,6 +212,7 @@ func (o observer) checkCommit(index uint64, data []byte) {
 	if isFirst := c.Checker.ObserveEntry(o.ID, index, data); isFirst && len(data) > 0 {
 		if c.options.HasArchive {
 			c.Archive.recordClaims(index, decodeEntry(data), c.Checker.GetState(o.ID.Group))
+			c.Archive.checkAborts(index, c.Checker.ListLastOutcomes(o.ID.Group), c.Checker.GetState(o.ID.Group))
 		}
 		o.runEntryHook(c.Hooks.OnCommit, data)
 	}

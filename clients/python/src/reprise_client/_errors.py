@@ -12,13 +12,14 @@ ErrorCode = Literal[
     "already_used",
     "data_loss",
     "unavailable",
+    "archive_unavailable",
     "overloaded",
     "outcome_unknown",
     "internal",
 ]
 
 # These codes prove that an attempt had no effect. A code of a later release does not.
-REFUSAL_CODES = frozenset(get_args(ErrorCode)) - {"outcome_unknown", "internal"}
+REFUSAL_CODES = frozenset(get_args(ErrorCode)) - {"archive_unavailable", "outcome_unknown", "internal"}
 
 
 class RepriseError(Exception):

@@ -32,6 +32,7 @@ CONNECT_CODES: dict[str, ErrorCode] = {
     "failed_precondition": "failed_precondition",
     "data_loss": "data_loss",
     "unavailable": "unavailable",
+    "deadline_exceeded": "archive_unavailable",
     "resource_exhausted": "overloaded",
     "internal": "internal",
 }

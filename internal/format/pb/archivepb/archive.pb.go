@@ -37,8 +37,10 @@ type Point struct {
 	HistoryHash     uint64    `protobuf:"fixed64,7,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	ShardMapEpoch   uint64    `protobuf:"varint,8,opt,name=shard_map_epoch,json=shardMapEpoch,proto3" json:"shard_map_epoch,omitempty"`
 	RemovedGroups   []uint32  `protobuf:"varint,9,rep,packed,name=removed_groups,json=removedGroups,proto3" json:"removed_groups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Root.abort_count.
+	AbortCount    int64 `protobuf:"varint,10,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Point) Reset() {
@@ -132,6 +134,13 @@ func (x *Point) GetRemovedGroups() []uint32 {
 		return x.RemovedGroups
 	}
 	return nil
+}
+
+func (x *Point) GetAbortCount() int64 {
+	if x != nil {
+		return x.AbortCount
+	}
+	return 0
 }
 
 // Stream counts the chunks to and from one group.
@@ -523,7 +532,7 @@ var File_reprise_archive_v1_archive_proto protoreflect.FileDescriptor
 
 const file_reprise_archive_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	" reprise/archive/v1/archive.proto\x12\x12reprise.archive.v1\"\xc4\x02\n" +
+	" reprise/archive/v1/archive.proto\x12\x12reprise.archive.v1\"\xe5\x02\n" +
 	"\x05Point\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
@@ -533,7 +542,10 @@ const file_reprise_archive_v1_archive_proto_rawDesc = "" +
 	"\x10history_sequence\x18\x06 \x01(\x04R\x0fhistorySequence\x12!\n" +
 	"\fhistory_hash\x18\a \x01(\x06R\vhistoryHash\x12&\n" +
 	"\x0fshard_map_epoch\x18\b \x01(\x04R\rshardMapEpoch\x12%\n" +
-	"\x0eremoved_groups\x18\t \x03(\rR\rremovedGroups\"w\n" +
+	"\x0eremoved_groups\x18\t \x03(\rR\rremovedGroups\x12\x1f\n" +
+	"\vabort_count\x18\n" +
+	" \x01(\x03R\n" +
+	"abortCount\"w\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +

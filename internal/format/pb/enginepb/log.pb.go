@@ -287,13 +287,13 @@ type Entry struct {
 	BackupCut *BackupCut `protobuf:"bytes,22,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
 	// A change ends an epoch of the archive before this entry. Apply ignores it.
 	ArchiveEpoch uint64 `protobuf:"varint,36,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"`
-	// The aborts that were decided before this log time no longer wait for the archive's cut.
-	ArchiveCutTime int64            `protobuf:"varint,37,opt,name=archive_cut_time,json=archiveCutTime,proto3" json:"archive_cut_time,omitempty"`
-	RestoreUpdates []*RestoreUpdate `protobuf:"bytes,23,rep,name=restore_updates,json=restoreUpdates,proto3" json:"restore_updates,omitempty"`
-	ShardMap       *ShardMap        `protobuf:"bytes,24,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
-	Configuration  *Configuration   `protobuf:"bytes,25,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	StartChecks    []*StartCheck    `protobuf:"bytes,26,rep,name=start_checks,json=startChecks,proto3" json:"start_checks,omitempty"`
-	FetchUpdates   []*FetchUpdate   `protobuf:"bytes,27,rep,name=fetch_updates,json=fetchUpdates,proto3" json:"fetch_updates,omitempty"`
+	// The aborts up to this Ending.abort_number no longer wait for the archive.
+	ArchivedAbortCount int64            `protobuf:"varint,37,opt,name=archived_abort_count,json=archivedAbortCount,proto3" json:"archived_abort_count,omitempty"`
+	RestoreUpdates     []*RestoreUpdate `protobuf:"bytes,23,rep,name=restore_updates,json=restoreUpdates,proto3" json:"restore_updates,omitempty"`
+	ShardMap           *ShardMap        `protobuf:"bytes,24,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
+	Configuration      *Configuration   `protobuf:"bytes,25,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	StartChecks        []*StartCheck    `protobuf:"bytes,26,rep,name=start_checks,json=startChecks,proto3" json:"start_checks,omitempty"`
+	FetchUpdates       []*FetchUpdate   `protobuf:"bytes,27,rep,name=fetch_updates,json=fetchUpdates,proto3" json:"fetch_updates,omitempty"`
 	// The output hash covers the program and the input of each of these transactions that is open after the entry.
 	AuditedIds []string `protobuf:"bytes,28,rep,name=audited_ids,json=auditedIds,proto3" json:"audited_ids,omitempty"`
 	// Bit i is set if the replica in slot i attests the fetches of this entry without being asked.
@@ -593,9 +593,9 @@ func (x *Entry) GetArchiveEpoch() uint64 {
 	return 0
 }
 
-func (x *Entry) GetArchiveCutTime() int64 {
+func (x *Entry) GetArchivedAbortCount() int64 {
 	if x != nil {
-		return x.ArchiveCutTime
+		return x.ArchivedAbortCount
 	}
 	return 0
 }
@@ -2511,7 +2511,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x84\x15\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x8c\x15\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2555,8 +2555,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"full_audit\x18\x15 \x01(\bR\tfullAudit\x12;\n" +
 	"\n" +
 	"backup_cut\x18\x16 \x01(\v2\x1c.reprise.engine.v1.BackupCutR\tbackupCut\x12#\n" +
-	"\rarchive_epoch\x18$ \x01(\x04R\farchiveEpoch\x12(\n" +
-	"\x10archive_cut_time\x18% \x01(\x03R\x0earchiveCutTime\x12I\n" +
+	"\rarchive_epoch\x18$ \x01(\x04R\farchiveEpoch\x120\n" +
+	"\x14archived_abort_count\x18% \x01(\x03R\x12archivedAbortCount\x12I\n" +
 	"\x0frestore_updates\x18\x17 \x03(\v2 .reprise.engine.v1.RestoreUpdateR\x0erestoreUpdates\x128\n" +
 	"\tshard_map\x18\x18 \x01(\v2\x1b.reprise.engine.v1.ShardMapR\bshardMap\x12F\n" +
 	"\rconfiguration\x18\x19 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\x12@\n" +

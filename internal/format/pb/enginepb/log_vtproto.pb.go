@@ -278,8 +278,8 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if m.ArchiveCutTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveCutTime))
+	if m.ArchivedAbortCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedAbortCount))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -2615,8 +2615,8 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ArchiveEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveEpoch))
 	}
-	if m.ArchiveCutTime != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveCutTime))
+	if m.ArchivedAbortCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedAbortCount))
 	}
 	if len(m.DeferredDeadlines) > 0 {
 		l = 0
@@ -4558,9 +4558,9 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 		case 37:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveCutTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedAbortCount", wireType)
 			}
-			m.ArchiveCutTime = 0
+			m.ArchivedAbortCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4570,7 +4570,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ArchiveCutTime |= int64(b&0x7F) << shift
+				m.ArchivedAbortCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10496,9 +10496,9 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 37:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveCutTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedAbortCount", wireType)
 			}
-			m.ArchiveCutTime = 0
+			m.ArchivedAbortCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10508,7 +10508,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ArchiveCutTime |= int64(b&0x7F) << shift
+				m.ArchivedAbortCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

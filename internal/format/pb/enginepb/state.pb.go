@@ -153,6 +153,8 @@ type Root struct {
 	OverdueTransactionCount uint64 `protobuf:"varint,100,opt,name=overdue_transaction_count,json=overdueTransactionCount,proto3" json:"overdue_transaction_count,omitempty"`
 	// The transactions with a cancellation.
 	CancellationCount uint64 `protobuf:"varint,101,opt,name=cancellation_count,json=cancellationCount,proto3" json:"cancellation_count,omitempty"`
+	// The number of aborts that this group has decided since format version 7.
+	AbortCount int64 `protobuf:"varint,300,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
 	// The queue of timers whose turn the budget of the last entry has prevented.
 	NextTimerQueue uint32 `protobuf:"varint,46,opt,name=next_timer_queue,json=nextTimerQueue,proto3" json:"next_timer_queue,omitempty"`
 	// The hybrid logical clock.
@@ -259,6 +261,13 @@ func (x *Root) GetOverdueTransactionCount() uint64 {
 func (x *Root) GetCancellationCount() uint64 {
 	if x != nil {
 		return x.CancellationCount
+	}
+	return 0
+}
+
+func (x *Root) GetAbortCount() int64 {
+	if x != nil {
+		return x.AbortCount
 	}
 	return 0
 }
@@ -1396,6 +1405,8 @@ type Ending struct {
 	Failure   *Failure `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	// When an abort is reported without the remaining releases.
 	ReleaseTimeoutTime int64 `protobuf:"varint,8,opt,name=release_timeout_time,json=releaseTimeoutTime,proto3" json:"release_timeout_time,omitempty"`
+	// Root.abort_count after the abort while that waits for the archive, and otherwise zero.
+	AbortNumber int64 `protobuf:"varint,300,opt,name=abort_number,json=abortNumber,proto3" json:"abort_number,omitempty"`
 	// Step.cancelled_operations of the last step, if a failure at the commit would hold the transaction.
 	CancelledOperations []uint32 `protobuf:"varint,9,rep,packed,name=cancelled_operations,json=cancelledOperations,proto3" json:"cancelled_operations,omitempty"`
 	// The failure that holds the transaction, or will hold it after its decision.
@@ -1506,6 +1517,13 @@ func (x *Ending) GetFailure() *Failure {
 func (x *Ending) GetReleaseTimeoutTime() int64 {
 	if x != nil {
 		return x.ReleaseTimeoutTime
+	}
+	return 0
+}
+
+func (x *Ending) GetAbortNumber() int64 {
+	if x != nil {
+		return x.AbortNumber
 	}
 	return 0
 }
@@ -2434,13 +2452,15 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a\x1breprise/engine/v1/log.proto\x1a!reprise/engine/v1/placement.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xdd\v\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a\x1breprise/engine/v1/log.proto\x1a!reprise/engine/v1/placement.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xff\v\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
 	"\x15monotonic_timer_count\x18) \x01(\x04R\x13monotonicTimerCount\x12:\n" +
 	"\x19overdue_transaction_count\x18d \x01(\x04R\x17overdueTransactionCount\x12-\n" +
-	"\x12cancellation_count\x18e \x01(\x04R\x11cancellationCount\x12(\n" +
+	"\x12cancellation_count\x18e \x01(\x04R\x11cancellationCount\x12 \n" +
+	"\vabort_count\x18\xac\x02 \x01(\x03R\n" +
+	"abortCount\x12(\n" +
 	"\x10next_timer_queue\x18. \x01(\rR\x0enextTimerQueue\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12)\n" +
@@ -2564,7 +2584,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xe2\x06\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\x86\a\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2577,7 +2597,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\aawaited\x18\x05 \x03(\rR\aawaited\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x124\n" +
 	"\afailure\x18\a \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x120\n" +
-	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\x121\n" +
+	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\x12\"\n" +
+	"\fabort_number\x18\xac\x02 \x01(\x03R\vabortNumber\x121\n" +
 	"\x14cancelled_operations\x18\t \x03(\rR\x13cancelledOperations\x129\n" +
 	"\n" +
 	"hold_cause\x18\n" +

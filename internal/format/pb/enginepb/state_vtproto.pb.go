@@ -53,6 +53,13 @@ func (m *Root) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AbortCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbortCount))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ExpiredMessageBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredMessageBytes))
 		i--
@@ -1333,6 +1340,13 @@ func (m *Ending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AbortNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbortNumber))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.IsQuarantined {
 		i--
 		if m.IsQuarantined {
@@ -2536,6 +2550,9 @@ func (m *Root) SizeVT() (n int) {
 	if m.ExpiredMessageBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredMessageBytes))
 	}
+	if m.AbortCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbortCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3038,6 +3055,9 @@ func (m *Ending) SizeVT() (n int) {
 	}
 	if m.IsQuarantined {
 		n += 3
+	}
+	if m.AbortNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbortNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4102,6 +4122,25 @@ func (m *Root) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiredMessageBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbortCount", wireType)
+			}
+			m.AbortCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbortCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7500,6 +7539,25 @@ func (m *Ending) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsQuarantined = bool(v != 0)
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbortNumber", wireType)
+			}
+			m.AbortNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbortNumber |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10077,6 +10135,25 @@ func (m *Root) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiredMessageBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbortCount", wireType)
+			}
+			m.AbortCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbortCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13470,6 +13547,25 @@ func (m *Ending) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsQuarantined = bool(v != 0)
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbortNumber", wireType)
+			}
+			m.AbortNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbortNumber |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

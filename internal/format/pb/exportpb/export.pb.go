@@ -175,8 +175,10 @@ type Header struct {
 	Clock               int64  `protobuf:"varint,6,opt,name=clock,proto3" json:"clock,omitempty"`
 	Sequence            uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PublicationSequence uint64 `protobuf:"varint,8,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
-	HistorySequence     uint64 `protobuf:"varint,9,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
-	HistoryHash         uint64 `protobuf:"fixed64,10,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
+	// Zero in format version 6.
+	AbortCount      int64  `protobuf:"varint,300,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
+	HistorySequence uint64 `protobuf:"varint,9,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
+	HistoryHash     uint64 `protobuf:"fixed64,10,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	// The last block of the history that format version 2 has written, or zero.
 	LastVersion2HistorySequence uint64 `protobuf:"varint,11,opt,name=last_version2_history_sequence,json=lastVersion2HistorySequence,proto3" json:"last_version2_history_sequence,omitempty"`
 	// Indexed by group.
@@ -282,6 +284,13 @@ func (x *Header) GetSequence() uint64 {
 func (x *Header) GetPublicationSequence() uint64 {
 	if x != nil {
 		return x.PublicationSequence
+	}
+	return 0
+}
+
+func (x *Header) GetAbortCount() int64 {
+	if x != nil {
+		return x.AbortCount
 	}
 	return 0
 }
@@ -3609,7 +3618,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x10scheduled_starts\x18\t \x03(\v2!.reprise.export.v1.ScheduledStartR\x0fscheduledStarts\x12%\n" +
 	"\x0ehistory_blocks\x18\n" +
 	" \x03(\fR\rhistoryBlocks\x12C\n" +
-	"\rrestore_items\x18d \x03(\v2\x1e.reprise.export.v1.RestoreItemR\frestoreItems\"\xa3\b\n" +
+	"\rrestore_items\x18d \x03(\v2\x1e.reprise.export.v1.RestoreItemR\frestoreItems\"\xc5\b\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -3619,7 +3628,9 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0emonotonic_time\x18\x05 \x01(\x03R\rmonotonicTime\x12\x14\n" +
 	"\x05clock\x18\x06 \x01(\x03R\x05clock\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x121\n" +
-	"\x14publication_sequence\x18\b \x01(\x04R\x13publicationSequence\x12)\n" +
+	"\x14publication_sequence\x18\b \x01(\x04R\x13publicationSequence\x12 \n" +
+	"\vabort_count\x18\xac\x02 \x01(\x03R\n" +
+	"abortCount\x12)\n" +
 	"\x10history_sequence\x18\t \x01(\x04R\x0fhistorySequence\x12!\n" +
 	"\fhistory_hash\x18\n" +
 	" \x01(\x06R\vhistoryHash\x12C\n" +

@@ -56,7 +56,7 @@ func (s *State) permitsClaim(t *Transaction, pending *enginepb.PendingOperation)
 // passDeadline is called when the deadline of t has passed. If t stays open, it gets a new deadline, because scans and
 // the owners of its waits rely on one.
 func (s *State) passDeadline(t *Transaction) {
-	if s.suspendDeadline(t) {
+	if s.suspendDeadline(t) || s.suspendFollowUpDeadline(t) {
 		return
 	}
 	if len(t.SentRequests) == 0 && !t.HasUnresolvedRequest() && !t.isQuarantined() {
@@ -145,7 +145,7 @@ func (s *State) startFollowUp(parent *Transaction) (t *Transaction, kept []progr
 	start, failure := parent.FollowUp, parent.Ending.Failure
 	start.Id, t = keyspace.NewFollowUpID(parent.Id), s.createTransaction(s.TakeSequence())
 	t.inheritFromParent(parent)
-	t.AwaitsArchivedAbort = s.timers.Contains(parent.getArchivalTimer())
+	t.AwaitsArchivedAbort = parent.AwaitsArchive()
 	t.ParentAbort = wire.Encode(&programpb.Abort{
 		TransactionId: parent.Id, ErrorCode: failure.Code, ErrorMessage: strings.ToValidUTF8(failure.Message, "\ufffd"),
 		SentRequests: s.ListSentRequests(parent), CommittedStageCount: parent.GetCommittedStageCount(),

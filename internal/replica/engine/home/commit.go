@@ -267,7 +267,7 @@ func (s *State) HandleAborted(source int, number uint64) {
 	if t := s.transactions.ModifyRecord(number); t != nil {
 		t.removeAwaited(source)
 		// The caller of releaseAborted has paid for the report if source is this group.
-		if len(t.Ending.Awaited) == 0 && !s.timers.Contains(t.getArchivalTimer()) && (source == s.Group || s.takeOutcomeWork(t)) {
+		if len(t.Ending.Awaited) == 0 && !t.AwaitsArchive() && (source == s.Group || s.takeOutcomeWork(t)) {
 			s.reportAbort(t)
 		}
 	}
@@ -277,9 +277,6 @@ func (s *State) reportAbort(t *Transaction) {
 	s.timers.Delete(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
 	s.abortedDeadlines.Delete(memory.Event{Time: uint64(t.GetDeadline()), Subject: t.Number})
 	s.extensions.removeTransaction(t)
-	if timer := t.getArchivalTimer(); s.timers.Contains(timer) {
-		s.timers.Delete(timer)
-	}
 	s.recordPendingReleases(t)
 	s.resumeFollowUp(t)
 	outcome := s.History.NewOutcome()
@@ -308,9 +305,12 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	s.deleteTransaction(t)
 }
 
-// ExpireRelease reports an abort whose participants have not answered within ReleaseTimeout.
+// ExpireRelease reports an abort whose participants have not answered within ReleaseTimeout, unless it waits for the archive.
 func (s *State) ExpireRelease(number uint64) {
 	t := s.transactions.ModifyRecord(number)
+	if t.AwaitsArchive() {
+		return
+	}
 	if s.tasks.Remove(tasks.New(tasks.Outcome, number, 0)) && slices.Contains(t.Ending.Awaited, uint32(s.Group)) {
 		s.UsedWork += s.getOutcomeWork(t)
 		s.releaseAborted(t) // The record has the local holds.

@@ -7,7 +7,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
-	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
 
 // An owner that has deferred an abort delays only the requests of its follow-up. The next stage, the children and the follow-up of
@@ -22,13 +21,7 @@ func startsTransaction(step *progress.Step) bool {
 
 // listAwaitedOwners returns the other groups for which the abort of the parent of t waits before its report.
 func (s *State) listAwaitedOwners(t *Transaction) []uint32 {
-	if len(t.ParentAbort) == 0 {
-		return nil
-	}
-	var abort programpb.Abort
-	tables.DecodeMessage(t.ParentAbort, &abort)
-	number, isOpen := s.FindTransactionNumber(abort.TransactionId)
-	if parent := s.transactions.FindRecord(number); isOpen && parent != nil {
+	if parent := s.findOpenParent(t); parent != nil {
 		return slices.DeleteFunc(slices.Clone(parent.Ending.Awaited), func(group uint32) bool { return int(group) == s.Group })
 	}
 	return nil

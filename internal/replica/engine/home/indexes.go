@@ -6,8 +6,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// indexTransaction adds t to the derived indexes of this role.
+// indexTransaction adds t, which has just opened in this group, to the indexes of this role.
 func (s *State) indexTransaction(t *Transaction) {
+	s.scheduleSourceAbort(t)
 	s.transactionNumbers.Insert(hashID(t.Id), t.Number)
 	s.indexDeadline(t.Phase, t.GetDeadline(), t.Number)
 	s.indexOptionalFields(t)

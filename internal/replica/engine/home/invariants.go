@@ -84,7 +84,9 @@ func (t *Transaction) visitTimers(yield func(timers.Timer) bool) {
 	if dueTime := t.Ending.GetWithdrawalTime(); dueTime != 0 && !yield(timers.New(dueTime, timers.Withdrawal, 0, t.Number)) {
 		return
 	}
-	if t.Phase == phaseAborting {
+	if t.AwaitsArchive() {
+		yield(t.getArchivalTimer())
+	} else if t.Phase == phaseAborting {
 		yield(timers.New(t.Ending.ReleaseTimeoutTime, timers.Release, 0, t.Number))
 	}
 }

@@ -34,10 +34,11 @@ func (s *State) quarantineUndoneAbort(t *Transaction) bool {
 	if s.Root.Restoration == nil {
 		return false
 	}
-	stageCount, isAborted := s.restoration.FindSourceAbort(t.Id)
-	if !isAborted || t.GetCommittedStageCount() < stageCount {
+	abort, isAborted := s.restoration.FindSourceAbort(t.Id)
+	if !isAborted || t.GetCommittedStageCount() < abort.StageCount {
 		return false
 	}
+	s.scheduleSourceAbort(t)
 	s.holdTransaction(t, nil, sourceAbortDiagnostic)
 	s.markQuarantined(t)
 	return true
@@ -121,6 +122,9 @@ func (s *State) ReleaseQuarantinedTransaction(id string) {
 	t := s.expireOrModifyByID(id)
 	if t != nil && isAbortUndone {
 		t.UndoneAbortBackupId = s.Root.Restoration.GetBackupId()
+		if t.Cancellation == nil {
+			s.sendDeferredRequests(t)
+		}
 	}
 	if t == nil || !t.isQuarantined() {
 		return

@@ -78,7 +78,10 @@ func (s *State) holdRequest(t *Transaction, pending *enginepb.PendingOperation) 
 	if earlier := t.findRestoreHold(); earlier != nil {
 		hold.DeadlineDelay = earlier.DeadlineDelay
 	}
-	pending.Claimed, pending.Fetch.MayBeProcessed, pending.Fetch.Hold = false, true, hold
+	// An exact restore knows that a request without an attempt has not left.
+	isUnsent := s.repeatsSourceAbort(t) && !pending.Claimed && !pending.Fetch.MayBeProcessed && !s.restoration.IsEndpointHeld(pending.Endpoint)
+	pending.Claimed, pending.Fetch.MayBeProcessed, pending.Fetch.Hold = false, !isUnsent, hold
+	s.scheduleSourceAbort(t)
 }
 
 // visitPendingFetches passes modifiable transactions to visit.
@@ -158,6 +161,7 @@ func (s *State) endRestoreHold(t *Transaction, pending *enginepb.PendingOperatio
 		s.restoration.AddSourceRequest(s.GetIdempotencyKey(t, pending), pending.Body)
 	}
 	s.continueDeadline(t, pending)
+	s.scheduleSourceAbort(t)
 	if isSend && pending.Fetch.FirstSendTime == 0 {
 		s.avoidOrphanKey(t, pending)
 	}
@@ -184,7 +188,7 @@ func (s *State) sendHeldRequest(t *Transaction, pending *enginepb.PendingOperati
 // sendDeferredRequests is called when the cancellation of t has ended.
 func (s *State) sendDeferredRequests(t *Transaction) {
 	for _, pending := range t.Pending {
-		if isDeferred(pending) {
+		if isDeferred(pending) && !s.repeatsSourceAbort(t) {
 			s.resendRequest(t, pending, false)
 		}
 	}

@@ -157,9 +157,9 @@ func seekTimeline(seek func(memory.Event) (memory.Event, bool), pivot memory.Ite
 	return memory.Item{Key: event.Time, Value: event.Subject}, exists
 }
 
-// CopyTransaction returns a copy of an open transaction, or nil.
+// CopyTransaction returns a copy of what an inspection may show of an open transaction, or nil.
 func (s *State) CopyTransaction(number uint64) *enginepb.Transaction {
-	t := s.transactions.PeekRecord(number, &Transaction{})
+	t := s.maskUnarchivedAbort(s.transactions.PeekRecord(number, &Transaction{}))
 	if t == nil {
 		return nil
 	}
@@ -168,7 +168,8 @@ func (s *State) CopyTransaction(number uint64) *enginepb.Transaction {
 	return copied
 }
 
-// ScannedTransaction is an encoded enginepb.Transaction, with the value of ScanCursor.Next that leads to it.
+// ScannedTransaction is an encoded enginepb.Transaction, with the value of ScanCursor.Next that leads to it. Encoded is empty
+// for a hidden follow-up.
 type ScannedTransaction struct {
 	Timer   memory.Item
 	Encoded []byte
@@ -207,7 +208,9 @@ func (s *State) CopyScannedTransactions(
 			buffer = slices.Grow(buffer, min(byteLimit, len(buffer)*len(scanned)*9/8))
 		}
 		start := len(buffer)
-		buffer = wire.Append(buffer, s.transactions.PeekRecord(s.extensions.getPresentNumber(scanned[i].Timer), storage))
+		if shown := s.maskUnarchivedAbort(s.transactions.PeekRecord(s.extensions.getPresentNumber(scanned[i].Timer), storage)); shown != nil {
+			buffer = wire.Append(buffer, shown)
+		}
 		scanned[i].Encoded = buffer[start:]
 	}
 	return scanned, isComplete

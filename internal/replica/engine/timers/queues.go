@@ -19,7 +19,7 @@ const (
 	// The remaining queues follow the log time instead of the timer clock.
 	queueRetries
 	timerQueueCount
-	// queueArchival follows Entry.archive_cut_time, and takes no turn.
+	// queueArchival follows Entry.archived_abort_count instead of a clock, and takes no turn.
 	queueArchival = timerQueueCount
 )
 
@@ -43,7 +43,7 @@ func (k Kind) getQueue() timerQueue {
 		return queueDeadlines
 	case Operation, Wait, WaitDeadline, TopicTimeout:
 		return queueTimeouts
-	case Sleep:
+	case Sleep, SourceAbort:
 		return queueSleeps
 	case Message, HeldMessage, Retention:
 		return queueTTLs
@@ -79,9 +79,6 @@ func (s *State) GetNextTimerTime() int64 {
 		_, logTime := s.findFirstTimer(queue)
 		nextTime = min(nextTime, logTime)
 	}
-	if s.IsQuiesced() {
-		nextTime = min(nextTime, s.GetFirstArchivalTime())
-	}
 	if nextTime > s.Root.Time && s.IsQuiesced() {
 		return math.MaxInt64
 	}
@@ -96,25 +93,22 @@ func (s *State) GetFirstTTLTime() int64 {
 	return math.MaxInt64
 }
 
-// GetFirstArchivalTime returns the time of the first Archival timer, or math.MaxInt64.
-func (s *State) GetFirstArchivalTime() int64 {
-	_, logTime := s.findFirstTimer(queueArchival)
-	return logTime
+// GetFirstUnarchivedAbort returns the abort number and the subject of the first Archival timer. Without one, the former is math.MaxInt64.
+func (s *State) GetFirstUnarchivedAbort() (abortNumber int64, subject uint64) {
+	timer, abortNumber := s.findFirstTimer(queueArchival)
+	return abortNumber, timer.Subject
 }
 
-// FireArchivalTimers fires the Archival timers before cutTime, within the budget. During an upgrade it fires all, because
-// the log time stands still.
-func (s *State) FireArchivalTimers(cutTime int64) {
-	if s.IsQuiesced() {
-		cutTime = math.MaxInt64
-	}
-	if s.GetFirstArchivalTime() >= cutTime {
+// FireArchivalTimers fires the Archival timers up to archivedAbortCount, within the budget.
+func (s *State) FireArchivalTimers(archivedAbortCount int64) {
+	archivedAbortCount = min(archivedAbortCount, s.Root.AbortCount)
+	if abortNumber, _ := s.GetFirstUnarchivedAbort(); abortNumber > archivedAbortCount {
 		return
 	}
 	s.RenewWork()
 	for firedCount := 0; firedCount < maxArchivalCount && s.HasWork(); firedCount++ {
-		timer, logTime := s.findFirstTimer(queueArchival)
-		if logTime >= cutTime {
+		timer, abortNumber := s.findFirstTimer(queueArchival)
+		if abortNumber > archivedAbortCount {
 			return
 		}
 		s.Fire(timer)

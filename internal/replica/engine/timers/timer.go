@@ -83,7 +83,8 @@ const (
 	OverflowCheck Kind = 94 // The next attempt to prepare or commit a credit, by reference.
 
 	Confirmation Kind = 95 // The next attempt to confirm the timeout of a waiting hold, by reference.
-	Archival     Kind = 96 // An aborted transaction's wait for the archive's cut, at the log time of the abort.
+	Archival     Kind = 96 // An aborted transaction's wait for the archive. Its time is Ending.abort_number.
+	SourceAbort  Kind = 97 // The repetition of an abort that followed the cut of a restore. It may outlast its transaction.
 
 	ExpiredMessages Kind = 110 // The deletion of the expired messages that are kept for delayed waits.
 

@@ -100,7 +100,8 @@ func (a *Controller) handleLateCancellation(w *write, errorCode string) {
 	case errorCode == abortcode.Cancelled && w.cancelStatus == engine.CancelPending:
 		w.cancelStatus = engine.CancelAccepted
 	default:
-		w.isDuplicate, w.result.WasCancelled = true, errorCode == abortcode.Cancelled
+		w.isDuplicate = true
+		w.result.WasCancelled = errorCode == abortcode.Cancelled || errorCode == abortcode.Terminated && w.source.Kind == request.Termination
 	}
 	a.completeCheck(w)
 }
@@ -122,7 +123,7 @@ func (a *Controller) newPendingError(w *write) *request.Error {
 	err := request.NewError(request.OutcomeUnknown,
 		"the cancellation of transaction %q is pending; 'reprise tx describe' shows why, and a retry gets its result", w.cancelledID)
 	err.LeaderSlot, err.IsCancellationPending = new(uint32(a.Self.Slot)), true
-	err.BeganCancellation = w.cancelStatus == engine.CancelPending
+	err.BeganCancellation = w.cancelStatus == engine.CancelPending || w.cancelStatus == engine.CancelAccepted
 	return err
 }
 
@@ -223,7 +224,7 @@ func (a *Controller) continueAbortWaiter(waiter abortWaiter, result stateview.Ca
 	w := waiter.cancellation
 	w.cancelStatus = result.Status
 	awaitsOutcome := w.awaitsOutcome(result.IsOpen)
-	if awaitsOutcome && a.Loop.Now() < waiter.deadline {
+	if awaitsOutcome && a.Loop.Now() < waiter.deadline && result.ArchiveWait != engine.ArchiveWaitOverdue {
 		a.aborts.waiters = append(a.aborts.waiters, waiter)
 		return
 	}
@@ -235,7 +236,9 @@ func (a *Controller) continueAbortWaiter(waiter abortWaiter, result stateview.Ca
 	case !awaitsOutcome:
 		a.answerCancellation(w)
 		return
-	case w.cancelStatus.IsUndecided():
+	case result.ArchiveWait == engine.ArchiveWaitOverdue:
+		w.refusal = request.NewArchiveError(w.cancelledID)
+	case w.cancelStatus.IsUndecided(), result.ArchiveWait == engine.ArchiveWaitRecent:
 		w.refusal = a.newPendingError(w)
 	default:
 		code := request.OutcomeUnknown

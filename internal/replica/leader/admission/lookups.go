@@ -130,7 +130,7 @@ func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
 	for _, recipient := range q.recipients {
 		if number, isOpen := state.FindTransactionNumber(recipient.id); !isOpen {
 			answer.absentRecipients = append(answer.absentRecipients, recipient)
-		} else if !state.FindTransaction(number).MayReceive() {
+		} else if t := state.FindTransaction(number); !t.MayReceive() && !t.AwaitsArchive() { // A refusal would show the abort.
 			answer.endingRecipients = append(answer.endingRecipients, recipient)
 		}
 	}

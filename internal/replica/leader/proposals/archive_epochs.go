@@ -16,9 +16,6 @@ const (
 	idleEpochDuration = idleEntryInterval
 )
 
-// MaxAbortDelay is how long the report of an abort waits for the cut. A failed archive must not make deadlines late.
-const MaxAbortDelay = 400 * time.Millisecond
-
 // ArchiveEpochs divides the log into the epochs of package archive.
 type ArchiveEpochs struct {
 	proposals *Queue
@@ -29,8 +26,8 @@ type ArchiveEpochs struct {
 	startTime    time.Duration
 	commandCount int
 	isAwaited    bool
-	// cutTime is that of SetCutTime, and entryCutTime the Entry.archive_cut_time for the aborts that it releases, or zero.
-	cutTime, entryCutTime int64
+	// archivedAbortCount is that of SetArchivedAbortCount, and entryAbortCount the next Entry.archived_abort_count, or zero.
+	archivedAbortCount, entryAbortCount int64
 }
 
 // NewArchiveEpochs continues after lastEpoch, which is that of the last entry or zero.
@@ -59,18 +56,22 @@ func (e *ArchiveEpochs) ObserveEpoch(epoch uint64) {
 // AwaitEnd shortens the present epoch.
 func (e *ArchiveEpochs) AwaitEnd() { e.isAwaited = true }
 
-// SetCutTime takes the time of the group's point in the cut.
-func (e *ArchiveEpochs) SetCutTime(cutTime int64) { e.cutTime = cutTime }
+// SetArchivedAbortCount takes the number of the aborts in the group's own archived log.
+func (e *ArchiveEpochs) SetArchivedAbortCount(abortCount int64) { e.archivedAbortCount = abortCount }
 
-// AdvanceAborts takes the time of the first abort that waits for the cut, or math.MaxInt64. It precedes each EndDueEpoch.
-func (e *ArchiveEpochs) AdvanceAborts(abortTime int64, getLogTime func() int64) {
-	e.entryCutTime = 0
-	if abortTime == math.MaxInt64 {
+// AdvanceAborts takes the number of the first abort that waits for the archive, or math.MaxInt64. It precedes each EndDueEpoch.
+func (e *ArchiveEpochs) AdvanceAborts(abortNumber int64, isArchiveRemoved bool) {
+	e.entryAbortCount = 0
+	if abortNumber == math.MaxInt64 {
 		return
 	}
 	e.isAwaited = true
-	if cutTime := max(e.cutTime, getLogTime()-MaxAbortDelay.Microseconds()); abortTime < cutTime {
-		e.entryCutTime = cutTime
+	abortCount := e.archivedAbortCount
+	if isArchiveRemoved {
+		abortCount = math.MaxInt64
+	}
+	if abortNumber <= abortCount {
+		e.entryAbortCount = abortCount
 		if e.proposals.IsEmpty() {
 			e.proposals.requestEntry()
 		}
@@ -92,7 +93,7 @@ func (e *ArchiveEpochs) EndDueEpoch() {
 }
 
 func (e *ArchiveEpochs) fillEntry(entry *enginepb.Entry, commandCount int) {
-	entry.ArchiveEpoch, entry.ArchiveCutTime = e.epoch, e.entryCutTime
+	entry.ArchiveEpoch, entry.ArchivedAbortCount = e.epoch, e.entryAbortCount
 	e.commandCount += commandCount
 	e.isAwaited = e.isAwaited || len(entry.FetchClaims) > 0
 }

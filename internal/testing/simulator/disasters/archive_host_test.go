@@ -72,6 +72,8 @@ type archiveHost struct {
 	// claimIndexes is indexed by idempotency key.
 	claimIndexes  map[string]uint64
 	releasedIndex uint64
+	// archivedAbortCount goes into each entry.
+	archivedAbortCount int64
 	// A job runs with the probability of 1 in slowness per round, and its completion in a later round.
 	jobs     []func()
 	slowness int
@@ -178,7 +180,7 @@ func (h *archiveHost) AnnouncePoints(points []*archive.Point) {
 }
 
 func (h *archiveHost) HandleRelease(_, releasedIndex uint64) {
-	h.releasedIndex = max(h.releasedIndex, releasedIndex)
+	h.releasedIndex, h.archivedAbortCount = max(h.releasedIndex, releasedIndex), h.archiver.GetArchivedAbortCount()
 }
 
 // replayLog applies the archived entries of a group that follow startIndex, up to lastIndex.

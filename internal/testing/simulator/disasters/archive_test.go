@@ -202,6 +202,9 @@ func (d *drill) restoreCut(target archive.Target) {
 	}
 	options := engine.RestoreOptions{BackupID: target.ClusterID, OriginClusterID: clusterID, IsExact: d.isExact}
 	options.EarliestTime, options.BackupTime = cut.GetTimes()
+	if d.isExact && target.Time == 0 {
+		options.SourceAborts = d.listAborts(cut)
+	}
 	for _, g := range restored.groups {
 		options.AnsweredKeys = slices.Clone(restored.answeredKeys)
 		g.MarkRestored(options)

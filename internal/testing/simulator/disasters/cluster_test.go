@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -91,6 +92,9 @@ func (c *cluster) configureGroups() {
 		g.next.Configuration = &enginepb.Configuration{ClusterId: clusterID, Endpoints: []*enginepb.EndpointDeclaration{
 			{Name: bankName, Idempotent: c.bank.isIdempotent}, {Name: feedName, Idempotent: true, ReadOnly: true},
 		}}
+		if g.host != nil {
+			g.next.Configuration.ArchiveUrl = "s3://archive"
+		}
 		c.applyNext(g)
 	}
 }
@@ -294,6 +298,11 @@ func (c *cluster) applyNext(g *group) *engine.Result {
 	const budget = 100
 	g.next.FormatVersion, g.next.Time, g.next.ControlAllowance, g.next.BacklogAllowance = formatversion.Latest, c.time, budget, budget
 	g.next.ArchiveEpoch = uint64(c.time / epochDuration.Microseconds())
+	if g.host != nil {
+		g.next.ArchivedAbortCount = g.host.archivedAbortCount
+	} else {
+		g.next.ArchivedAbortCount = math.MaxInt64
+	}
 	encoded := wire.Encode(g.next)
 	g.next = &enginepb.Entry{}
 	entry, result := c.applyEncoded(g, encoded)

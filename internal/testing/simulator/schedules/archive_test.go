@@ -78,6 +78,12 @@ func TestLostEndOfTheArchivedLogIsNamed(t *testing.T) {
 		}
 		s.requireOutcome(s.startArchivedPayment(), committed)
 		s.Hooks.OnFetch = nil
+		s.runUntil("each segment has its receipt", func() bool {
+			countLogObjects := func(prefix string) int {
+				return len(s.Archive.Store.ListRecursively(prefix+"group-0/log/")) + len(s.Archive.Store.ListRecursively(prefix+"group-1/log/"))
+			}
+			return countLogObjects("cluster-simulated/") == countLogObjects("cluster-simulated/receipts/")
+		})
 		for _, prefix := range []string{"cluster-simulated/group-0/log/", "cluster-simulated/group-1/log/"} {
 			names := s.Archive.Store.ListRecursively(prefix)
 			undo := s.deleteLastObjects(prefix, 1)
