@@ -45,6 +45,9 @@ const (
 	ArchiveWaitOverdue
 )
 
+// GetAbortCount returns Root.abort_count.
+func (s *State) GetAbortCount() int64 { return s.shared.Root.AbortCount }
+
 // GetFirstUnarchivedAbortNumber returns the Ending.abort_number of the first abort that waits for the archive, or math.MaxInt64.
 func (s *State) GetFirstUnarchivedAbortNumber() int64 {
 	abortNumber, _ := s.timers.GetFirstUnarchivedAbort()

@@ -18,7 +18,7 @@ func (l *Leader) AwaitArchiveEpoch() {
 }
 
 func (d *dispatcher) endDueArchiveEpoch() {
-	d.archiveEpochs.AdvanceAborts(d.state.FirstUnarchivedAbortNumber, d.state.Configuration != nil && !d.state.HasArchive())
+	d.archiveEpochs.AdvanceAborts(d.state.FirstUnarchivedAbortNumber, d.state.AbortCount, d.state.Configuration != nil && !d.state.HasArchive())
 	if d.state.HasArchive() {
 		d.archiveEpochs.EndDueEpoch()
 	}

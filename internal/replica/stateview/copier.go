@@ -81,6 +81,7 @@ func (c *Copier) updateSummary() {
 	s.Time, s.Usage, s.HasBacklog = state.GetTime(), state.GetUsage(), state.HasBacklog()
 	s.IsQuiesced = state.IsQuiesced()
 	s.AwaitsResumption, s.FirstUnarchivedAbortNumber = state.AwaitsResumption(), state.GetFirstUnarchivedAbortNumber()
+	s.AbortCount = state.GetAbortCount()
 	s.nextTimerTime, s.monotonicTimerDelay = state.GetNextTimerTime(), state.GetMonotonicTimerDelay()
 	// Apply replaces the configuration instead of modifying it.
 	s.BackupEpoch, s.Configuration = state.GetBackupCut().GetEpoch(), state.GetConfiguration()

@@ -22,10 +22,10 @@ type Summary struct {
 	BackupEpoch uint64
 	// AwaitsResumption is engine.State.AwaitsResumption.
 	AwaitsResumption bool
-	// FirstUnarchivedAbortNumber is the result of the engine.State's method.
-	FirstUnarchivedAbortNumber int64
-	Configuration              *enginepb.Configuration
-	Exclusion                  *enginepb.Exclusion
+	// FirstUnarchivedAbortNumber and AbortCount are the results of the engine.State's methods.
+	FirstUnarchivedAbortNumber, AbortCount int64
+	Configuration                          *enginepb.Configuration
+	Exclusion                              *enginepb.Exclusion
 	// IsQuiesced is the result of engine.State.IsQuiesced.
 	IsQuiesced bool
 	HasBacklog bool

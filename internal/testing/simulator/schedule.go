@@ -65,6 +65,9 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 		if isUnlockedWriteSeed(seed) {
 			scheduleUnlockedWrites(c, duration)
 		}
+		if options.HasArchive && seed%8 == 5 {
+			c.Archive.Latency = 0 // The uploads to a fast store take another order.
+		}
 		if options.HasArchive && hasFaults {
 			c.startArchiveFaults(duration)
 		}

@@ -28,6 +28,8 @@ type ArchiveEpochs struct {
 	isAwaited    bool
 	// archivedAbortCount is that of SetArchivedAbortCount, and entryAbortCount the next Entry.archived_abort_count, or zero.
 	archivedAbortCount, entryAbortCount int64
+	// appliedAbortCount is that of the last AdvanceAborts. endedAbortCount of those aborts precede the present epoch.
+	appliedAbortCount, endedAbortCount int64
 }
 
 // NewArchiveEpochs continues after lastEpoch, which is that of the last entry or zero.
@@ -42,6 +44,7 @@ func NewArchiveEpochs(proposals *Queue, lastEpoch uint64, publish func(epoch uin
 // beginEpoch requests the entry that ends the previous epoch. The first one of a term is short, because the lease needs an upload.
 func (e *ArchiveEpochs) beginEpoch(epoch uint64, isNew bool) {
 	e.epoch, e.startTime, e.commandCount, e.isAwaited = epoch, e.proposals.loop.Now(), 0, e.epoch == 0
+	e.endedAbortCount = e.appliedAbortCount
 	e.proposals.requestEntry()
 	e.publish(epoch, isNew)
 }
@@ -59,13 +62,14 @@ func (e *ArchiveEpochs) AwaitEnd() { e.isAwaited = true }
 // SetArchivedAbortCount takes the number of the aborts in the group's own archived log.
 func (e *ArchiveEpochs) SetArchivedAbortCount(abortCount int64) { e.archivedAbortCount = abortCount }
 
-// AdvanceAborts takes the number of the first abort that waits for the archive, or math.MaxInt64. It precedes each EndDueEpoch.
-func (e *ArchiveEpochs) AdvanceAborts(abortNumber int64, isArchiveRemoved bool) {
-	e.entryAbortCount = 0
+// AdvanceAborts takes the number of the first abort that waits for the archive, or math.MaxInt64, and the number of the last
+// one. It precedes each EndDueEpoch.
+func (e *ArchiveEpochs) AdvanceAborts(abortNumber, appliedAbortCount int64, isArchiveRemoved bool) {
+	e.entryAbortCount, e.appliedAbortCount = 0, appliedAbortCount
 	if abortNumber == math.MaxInt64 {
 		return
 	}
-	e.isAwaited = true
+	e.isAwaited = e.isAwaited || appliedAbortCount > e.endedAbortCount
 	abortCount := e.archivedAbortCount
 	if isArchiveRemoved {
 		abortCount = math.MaxInt64
