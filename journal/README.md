@@ -693,3 +693,7 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A reply can quote the token of an earlier leader](token-of-an-earlier-leader.md)
 - [Two reports of growing memory](memory-under-load.md)
 - [A write after `Close` crashed the Go client's process](write-after-close-panicked.md)
+
+## Format 7
+
+- [An abort is shown only once its home's log is archived](abort-waits-for-its-own-log.md)

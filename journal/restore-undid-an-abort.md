@@ -1,5 +1,7 @@
 # A restore undid an abort that a client had seen
 
+The timeout of 0.4 s [has been removed](abort-waits-for-its-own-log.md).
+
 **Found by** the project's own records, which had accepted it as a limit.
 
 **Symptom.** A client sees a payment abort, and starts a replacement. A restore returns to a cut before the abort, so both transactions pay. Even an exact restore did that, unless the client had called `WaitForArchive`.

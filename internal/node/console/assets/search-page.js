@@ -39,7 +39,7 @@ const FILTER_FIELDS = [
   [
     "waits_for",
     "Waits for",
-    ["message", "sleep", "lock", "reservation", "read", "fetch", "step", "pause", "migration", "verdict", "prepare", "release"],
+    ["message", "sleep", "lock", "reservation", "read", "fetch", "step", "pause", "migration", "verdict", "prepare", "release", "archive"],
   ],
   ["program", "Program"],
   ["error_code", "Error code"],
