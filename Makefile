@@ -10,7 +10,7 @@ TOOL := $(GO) tool -modfile=tools/go.mod
 build:
 	$(GO) build -o bin/ ./cmd/...
 
-# Builds bin/reprise-format4 and bin/reprise-format5, which open the data of earlier releases. See docs/upgrade.md.
+# Builds bin/reprise-format4, bin/reprise-format5 and bin/reprise-format6, which open the data of earlier releases. See docs/upgrade.md.
 bridge:
 	$(GO) run ./internal/distribution -bridge bin
 

@@ -101,7 +101,7 @@ func addTemporaryDirectoryFlag(command *cobra.Command, temporaryDirectory *strin
 func verifyBackup(ctx context.Context, command *cobra.Command, source *restore.Source, temporaryDirectory string) error {
 	progress := newByteProgress(command, "Verifying", source.GetStoredBytes())
 	defer progress.clearBar()
-	source.OnProgress, source.Diagnostics = progress.addBytes, command.ErrOrStderr()
+	source.OnProgress = progress.addBytes
 	return source.Verify(ctx, temporaryDirectory)
 }
 

@@ -14,19 +14,19 @@ import (
 	"github.com/gendry-freight/reprise/internal/node"
 )
 
-// successorVariable is the buildinfo.Bridge.SuccessorVariable that makes this release the bridge to the next format version.
-const successorVariable = "REPRISE_FORMAT6_SUCCESSOR"
+// successorVariable is like buildinfo.BridgeSuccessorVariable, and makes this release the bridge to the next format version.
+const successorVariable = "REPRISE_FORMAT7_SUCCESSOR"
 
-// executeBridge replaces this process by bridge, with the same arguments. The bridge ignores the fields of the
+// executeBridge replaces this process by the bridge, with the same arguments. The bridge ignores the fields of the
 // topology that it does not know.
-func executeBridge(command *cobra.Command, bridge buildinfo.Bridge) error {
-	path, err := upgrade.FindBridge(bridge)
+func executeBridge(command *cobra.Command) error {
+	path, err := upgrade.FindBridge()
 	if err != nil {
 		return err
 	}
 	self, err := os.Executable()
 	if err == nil {
-		err = os.Setenv(bridge.SuccessorVariable, self)
+		err = os.Setenv(buildinfo.BridgeSuccessorVariable, self)
 	}
 	if err != nil {
 		return err

@@ -85,7 +85,7 @@ func (o *devOptions) runCluster(command *cobra.Command, arguments []string) (err
 	defer cluster.Stop()
 	addresses := cluster.GetClientAddresses()
 	program := "PROGRAM"
-	if node.CheckFormat(cluster.GetPaths(platform.NodeID{}).DataDirectory) != nil {
+	if node.NeedsBridge(cluster.GetPaths(platform.NodeID{}).DataDirectory) {
 		fmt.Fprintf(command.ErrOrStderr(), "The data is from an earlier release, so nothing is deployed. Run 'reprise cluster upgrade --to %d --address %s' first.\n",
 			formatversion.Latest, addresses[0])
 	} else if executable != nil {

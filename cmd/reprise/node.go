@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/node"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -59,13 +58,12 @@ SIGINT and SIGTERM stop the node in these steps, each with a time limit. A secon
 			}
 			config.Successor = os.Getenv(successorVariable)
 			err = node.Run(command.Context(), config)
-			earlier, isEarlier := errors.AsType[node.EarlierFormatError](err)
-			if !isEarlier && !errors.Is(err, node.ErrUpgradeCommitted) {
+			if !errors.Is(err, node.ErrNeedsBridge) && !errors.Is(err, node.ErrUpgradeCommitted) {
 				return err
 			}
 			output.waitUntilDrained(logFlushTimeout)
-			if config.Successor == "" { // Otherwise the successor selects the bridge.
-				return executeBridge(command, buildinfo.GetBridge(earlier.FormatVersion))
+			if errors.Is(err, node.ErrNeedsBridge) {
+				return executeBridge(command)
 			}
 			return replaceProcess(command, config.Successor)
 		},

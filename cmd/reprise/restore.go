@@ -117,7 +117,7 @@ func openNodeSource(command *cobra.Command, path string, config node.Config) (re
 		return nil, nil, err
 	}
 	progress := newByteProgress(command, "Restoring", source.GetNodeBytes(config.Self.Group))
-	source.OnProgress, source.Diagnostics = progress.addBytes, command.ErrOrStderr()
+	source.OnProgress = progress.addBytes
 	return source, progress, nil
 }
 
@@ -135,6 +135,6 @@ func openRehearsalSource(command *cobra.Command, location string) (restore.NodeS
 		totalBytes += platform.GroupSize * source.GetNodeBytes(group)
 	}
 	progress := newByteProgress(command, "Restoring", totalBytes)
-	source.OnProgress, source.Diagnostics = progress.addBytes, command.ErrOrStderr()
+	source.OnProgress = progress.addBytes
 	return source, progress, nil
 }

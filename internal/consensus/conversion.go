@@ -85,8 +85,8 @@ func setIdentityVersion(fileSystem platform.FileSystem, directory string, versio
 // FindEarlierFormat returns zero afterwards. Until then the call can be repeated after a crash.
 func ActivateConvertedState(fileSystem platform.FileSystem, directory, stateDirectory string, position *snapshot.Manifest) error {
 	store := snapshot.Store{FileSystem: fileSystem, RootDirectory: directory, RelativePath: snapshotDirectory}
-	// The name is the same in each call, and follows those of all earlier snapshots, including the conversion to version 5.
-	position.Name = snapshot.GetNextName("200000000000", position.Index)
+	// The name is the same in each call, and follows those of all earlier snapshots, including the conversion to version 6.
+	position.Name = snapshot.GetNextName("300000000000", position.Index)
 	latest, _, err := store.Open()
 	if err != nil {
 		return err

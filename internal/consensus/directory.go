@@ -28,7 +28,7 @@ const (
 	// historyManifestPath is a checksummed file that identifies the application's directories as a replica's.
 	historyManifestPath = "history/manifest"
 
-	identityVersion = 3
+	identityVersion = 4
 )
 
 // ApplicationFilePath is the path in the data directory of a file that belongs to the application, and exists only as

@@ -14,7 +14,6 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
-	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/exportfile"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -32,9 +31,8 @@ const (
 	conversionDirectory = "upgrade.tmp"
 	// conversionFile has a conversionHeader, and then the position of the converted state as a snapshot.Manifest.
 	conversionFile = conversionDirectory + "/converted"
-	// These have a reprisev1.UpgradeCommit. They stay, so that a node which was down can learn of the commit.
-	bridge4CommitFile  = "upgrade-commit"
-	bridge5CommitFile  = "upgrade-commit-6"
+	// commitFile has a reprisev1.UpgradeCommit. It stays, so that a node which was down can learn of the commit.
+	commitFile         = "upgrade-commit-7"
 	upgradeFileVersion = 1
 )
 
@@ -46,12 +44,8 @@ const (
 // conversionHeader is stored in little-endian order.
 type conversionHeader struct{ Attempt, StateHash uint64 }
 
-// EarlierFormatError means that the data directory, or the cluster that it has to join, needs the bridge for FormatVersion.
-type EarlierFormatError struct{ FormatVersion uint32 }
-
-func (e EarlierFormatError) Error() string {
-	return fmt.Sprintf("the data has the earlier format version %d", e.FormatVersion)
-}
+// ErrNeedsBridge means that the data directory, or the cluster that it has to join, has an earlier format version.
+var ErrNeedsBridge = errors.New("the data has an earlier format version")
 
 // ConvertState stores the state of the exportfile rows in directory, and returns its tagged hash. It fails if a node could not
 // start with topologyPath, which the bridge checks less strictly.
@@ -76,38 +70,29 @@ func ConvertState(ctx context.Context, rows *os.File, group int, topologyPath, d
 	return formatversion.TagConvertedHash(stateHash, formatversion.Latest), err
 }
 
-// readUpgradeCommit returns nil if dataDirectory has no intact commit of an upgrade to formatVersion. The bridge then asks the
-// cluster again.
-func readUpgradeCommit(dataDirectory string, formatVersion uint32) *reprisev1.UpgradeCommit {
-	for _, name := range []string{bridge5CommitFile, bridge4CommitFile} {
-		commit := &reprisev1.UpgradeCommit{}
-		content, _, err := disk.ReadChecksummedFile(disk.OS{}, filepath.Join(dataDirectory, name), upgradeFileVersion)
-		if err == nil && commit.UnmarshalVT(content) == nil && formatversion.GetConvertedVersion(commit.ConvertedHashes...) == formatVersion {
-			return commit
-		}
+// readUpgradeCommit returns nil if dataDirectory has no intact commit of the upgrade to the present format version. The bridge
+// then asks the cluster again.
+func readUpgradeCommit(dataDirectory string) *reprisev1.UpgradeCommit {
+	commit := &reprisev1.UpgradeCommit{}
+	content, _, err := disk.ReadChecksummedFile(disk.OS{}, filepath.Join(dataDirectory, commitFile), upgradeFileVersion)
+	if err != nil || commit.UnmarshalVT(content) != nil {
+		return nil
 	}
-	return nil
+	return commit
 }
 
-// CheckFormat returns an EarlierFormatError if dataDirectory has a replica that only a bridge can open. It changes nothing.
-func CheckFormat(dataDirectory string) error {
-	switch version := consensus.FindEarlierFormat(disk.OS{}, dataDirectory); {
-	case version == 0 || readUpgradeCommit(dataDirectory, formatversion.Latest) != nil:
-		return nil
-	case readUpgradeCommit(dataDirectory, version+1) != nil: // The next bridge completes that upgrade.
-		return EarlierFormatError{version + 1}
-	default:
-		return EarlierFormatError{version}
-	}
+// NeedsBridge reports whether dataDirectory has a replica that only a bridge can open. It changes nothing.
+func NeedsBridge(dataDirectory string) bool {
+	return consensus.FindEarlierFormat(disk.OS{}, dataDirectory) != 0 && readUpgradeCommit(dataDirectory) == nil
 }
 
 // completeUpgrade activates the converted state of a locked data directory whose upgrade is committed. Without the state
 // that a majority has converted, the replica is rebuilt from its peers.
 func completeUpgrade(config Config) (err error) {
-	directory, commit := config.DataDirectory, readUpgradeCommit(config.DataDirectory, formatversion.Latest)
+	directory, commit := config.DataDirectory, readUpgradeCommit(config.DataDirectory)
 	if consensus.FindEarlierFormat(disk.OS{}, directory) != 0 {
 		if commit == nil {
-			return CheckFormat(directory)
+			return ErrNeedsBridge
 		}
 		position, err := readConvertedPosition(config, commit)
 		if err == nil && position != nil && consensus.IsMember(disk.OS{}, directory, config.Topology.ClusterID, config.Self) {
@@ -146,7 +131,7 @@ func readConvertedPosition(config Config, commit *reprisev1.UpgradeCommit) (*sna
 	return position, position.UnmarshalVT(content[headerBytes:])
 }
 
-// watchForBridge returns an EarlierFormatError if this node has no replica, and its group has not been upgraded.
+// watchForBridge returns ErrNeedsBridge if this node has no replica, and its group has not been upgraded.
 func (n *node) watchForBridge(ctx context.Context) error {
 	config := n.config
 	for count := 1; n.getActiveFormatVersion() == 0; count++ {
@@ -155,7 +140,7 @@ func (n *node) watchForBridge(ctx context.Context) error {
 		version, _ := routing.GetNodeClient(n.router, peer, reprisev1connect.NewUpgradeServiceClient).GetNodeVersion(callContext, &reprisev1.GetNodeVersionRequest{})
 		cancel()
 		if active := version.GetActiveFormatVersion(); active != 0 && active < formatversion.Latest {
-			return EarlierFormatError{buildinfo.GetBridge(active).FormatVersion}
+			return ErrNeedsBridge
 		}
 		if !contexttime.Sleep(ctx, bridgeProbeInterval) {
 			break
@@ -165,12 +150,12 @@ func (n *node) watchForBridge(ctx context.Context) error {
 }
 
 // prepareForBridge follows the error of watchForBridge, once the replica has stopped.
-func prepareForBridge(config Config, cause EarlierFormatError) error {
+func prepareForBridge(config Config) error {
 	if consensus.IsMember(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self) {
 		return errAddressesOutdated // The other peers have added this node meanwhile, so it only restarts.
 	}
-	if err := consensus.MarkEarlierFormat(disk.OS{}, config.DataDirectory, cause.FormatVersion); err != nil {
+	if err := consensus.MarkEarlierFormat(disk.OS{}, config.DataDirectory, formatversion.Previous); err != nil {
 		return err
 	}
-	return cause
+	return ErrNeedsBridge
 }

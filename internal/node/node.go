@@ -21,7 +21,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/node/monitoring"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/node/transport"
@@ -125,7 +124,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		return err
 	}
 	n := &node{
-		config: config, upgradeCommit: readUpgradeCommit(config.DataDirectory, formatversion.Latest),
+		config: config, upgradeCommit: readUpgradeCommit(config.DataDirectory),
 		lookupLimiter: newQueryLimiter(maxPendingLookupIDs), readLimiter: newQueryLimiter(maxPendingReadKeys),
 		nameLimiter: newQueryLimiter(maxPendingNameSearches), initializationRequests: make(chan initializationRequest),
 	}
@@ -241,10 +240,9 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 			return nil
 		})
 	}
-	err = errors.Join(group.Wait(), n.transport.Close())
-	switch earlier, isEarlier := errors.AsType[EarlierFormatError](err); {
-	case isEarlier:
-		return prepareForBridge(config, earlier)
+	switch err := errors.Join(group.Wait(), n.transport.Close()); {
+	case errors.Is(err, ErrNeedsBridge):
+		return prepareForBridge(config)
 	case n.upgrade.commit.Load() != nil:
 		return ErrUpgradeCommitted
 	default:

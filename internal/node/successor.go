@@ -38,7 +38,7 @@ import (
 
 // A node with a Config.Successor is the bridge to the next format version. It leaves the files of conversion.go, with
 // its commit in successorCommitFile.
-const successorCommitFile = "upgrade-commit-7"
+const successorCommitFile = "upgrade-commit-8"
 
 const (
 	upgradePollInterval = 25 * time.Millisecond
@@ -197,9 +197,9 @@ func (n *node) advanceUpgrade(ctx context.Context, change *enginepb.PhaseChange)
 
 func (n *node) describeUpgrade(own replica.UpgradeStatus) *reprisev1.UpgradeStatus {
 	status := &reprisev1.UpgradeStatus{
-		MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: n.getActiveFormatVersion(), IsHistoryConverted: true,
+		MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: n.getActiveFormatVersion(), HasSuccessor: true,
 		Phase: reprisev1.UpgradePhase(own.Change.GetPhase()), Attempt: own.Change.GetAttempt(), Commit: cmp.Or(n.upgrade.commit.Load(), n.upgradeCommit),
-		OpenTransactionCount: uint64(own.OpenTransactionCount), UnsettledWork: own.UnsettledWork,
+		OpenTransactionCount: uint64(own.OpenTransactionCount), UnsettledWork: own.UnsettledWork, RemovedGroups: own.RemovedGroups,
 	}
 	for _, stream := range own.Streams {
 		status.SentChunks, status.ReceivedChunks = append(status.SentChunks, stream.LastSent), append(status.ReceivedChunks, stream.LastReceived)

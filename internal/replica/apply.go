@@ -113,10 +113,10 @@ func (r *Replica) checkConfirmation(index uint64, confirmation attestation.Confi
 }
 
 // isBridgeEntry recognizes the entries that follow the snapshot of a converted state, and that the sealed bridge has
-// ignored too. Their first field is format_version: 5, 4, or 44 with a command of the upgrade from 4.
+// ignored too. Their first field is format_version.
 func isBridgeEntry(data []byte) bool {
 	const formatVersionTag = 1*wire.TagStride + wire.VarintTag
-	return len(data) >= 2 && data[0] == formatVersionTag && (data[1] == 5 || data[1] == 4 || data[1] == 44)
+	return len(data) >= 2 && data[0] == formatVersionTag && data[1] == formatversion.Previous
 }
 
 func decodeEntry(entry *enginepb.Entry, index uint64, data []byte) error {

@@ -32,6 +32,7 @@ type UpgradeStatus struct {
 	// IsElected is set if the replica accepts AdvanceUpgrade, and IsCaughtUp if it has applied what it knows as committed.
 	IsElected, HasLeader, IsCaughtUp bool
 	Streams                          []StreamPosition
+	RemovedGroups                    []uint32
 	OpenTransactionCount             int
 	// UnsettledWork is set only by AdvanceUpgrade.
 	UnsettledWork string
@@ -45,6 +46,7 @@ func (r *Replica) GetUpgradeStatus() UpgradeStatus {
 		return status
 	}
 	status.Change, status.OpenTransactionCount = state.GetUpgrade().GetChange(), state.GetUsage().OpenTransactionCount
+	status.RemovedGroups = state.GetShardMap().ListRemovedGroups()
 	for group := range state.GetStreamCount() {
 		stream := state.GetStream(group)
 		status.Streams = append(status.Streams, StreamPosition{stream.LastSent, stream.LastAcknowledged, stream.LastReceived})

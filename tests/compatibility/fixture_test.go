@@ -18,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/admin/audit"
 	"github.com/gendry-freight/reprise/internal/auth/token"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -95,6 +96,9 @@ func TestFixturesOfEveryRelease(t *testing.T) {
 
 func verifyFixture(t *testing.T, path string) {
 	directory, stored := extractFixture(t, path)
+	if version := stored.getFormatVersion(); version != formatversion.Latest && earlierReleases[version] == "" {
+		t.Skipf("format version %d needs the build tag release", version)
+	}
 	w := newWorkspace(t, directory, stored.getFormatVersion())
 	t.Run("audit_file", func(t *testing.T) { verifyAuditFile(w.bindTest(t), &stored) }) // It changes the environment.
 	t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,16 +33,16 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// The endpoint's price changes after a fixture is written, so a reply that is fetched again changes a balance.
 	priceAtWriting, priceAtOpening = 150, 170
+	// nodeLinkName is the symbolic link through which the nodes start.
+	nodeLinkName = "node"
 	// workerName is the file that a launcher looks for.
 	workerName      = "compatibility-worker"
 	workerPackage   = "tests/compatibility/testdata/program"
 	wallClockOffset = "github.com/gendry-freight/reprise/internal/platform/eventloop.wallClockOffsetText"
 )
 
-// earlierReleases is indexed by format version.
-var earlierReleases = map[uint32]previousrelease.Release{
-	2: previousrelease.Version2, 3: previousrelease.Version3, 4: previousrelease.Version4, 5: previousrelease.Version5,
-}
+// earlierReleases is indexed by format version. The build tag release adds those before the previous one.
+var earlierReleases = map[uint32]previousrelease.Release{6: previousrelease.Version6}
 
 // launcherFormat is the deployed executable. It keeps a Go executable of several megabytes out of each data
 // directory and backup: it runs the worker in the nearest parent directory, which the test builds from the source.
@@ -88,14 +89,35 @@ func newWorkspace(t *testing.T, directory string, formatVersion uint32) *workspa
 	return w.bindTest(t)
 }
 
-// buildReprise builds a reprise executable, and the bridge for w.formatVersion, or all bridges if that is zero.
+// listBridges returns those that the data of formatVersion passes through.
+func listBridges(formatVersion uint32) []buildinfo.Bridge {
+	switch formatVersion {
+	case formatversion.Latest:
+		return nil
+	case 6:
+		return []buildinfo.Bridge{buildinfo.Bridge6}
+	case 5:
+		return []buildinfo.Bridge{buildinfo.Bridge5, buildinfo.Bridge6}
+	default:
+		return []buildinfo.Bridge{buildinfo.Bridge4, buildinfo.Bridge6}
+	}
+}
+
+// buildReprise builds a reprise executable, and the bridges for w.formatVersion, or for all earlierReleases if that is zero.
 // Their replicas add clockOffset to the date.
 func (w *workspace) buildReprise(clockOffset time.Duration) {
 	linkerFlags := fmt.Sprintf("-ldflags=-s -X %s=%v", wallClockOffset, clockOffset)
 	var builds errgroup.Group
 	builds.Go(func() error { return buildPresent(w.Context(), w.getPath("reprise"), "cmd/reprise", linkerFlags) })
+	bridges := listBridges(w.formatVersion)
+	if w.formatVersion == 0 {
+		bridges = nil
+		for formatVersion := range earlierReleases {
+			bridges = append(bridges, listBridges(formatVersion)...)
+		}
+	}
 	for _, bridge := range buildinfo.Bridges {
-		if w.formatVersion == 0 || w.formatVersion < formatversion.Latest && bridge == buildinfo.GetBridge(w.formatVersion) {
+		if slices.Contains(bridges, bridge) {
 			builds.Go(func() error { return previousrelease.BuildBridge(w.Context(), bridge, w.directory, linkerFlags) })
 		}
 	}
@@ -202,4 +224,10 @@ func (w *workspace) startNodes(config localcluster.Config) *runningCluster {
 	w.requireNoError(err)
 	w.Cleanup(func() { _ = connected.Close() })
 	return &runningCluster{w, nodes, connected}
+}
+
+func (c *runningCluster) deployBuild(build string) {
+	c.Helper()
+	_, err := c.client.Deploy(c.ctx, c.readFile(build))
+	c.requireNoError(err)
 }

@@ -26,12 +26,12 @@ func TestMeasureUpgradePause(t *testing.T) {
 	}
 	installed, w := installPresentRelease(t), &workspace{T: t, ctx: t.Context(), directory: t.TempDir()}
 	w.requireNoError(os.Symlink(installed.present, w.getPath("reprise")))
-	w.requireNoError(previousrelease.Version5.Build(w.ctx, w.getPath("previous"), "cmd/reprise", "-ldflags=-s"))
-	w.requireNoError(previousrelease.Version5.Build(w.ctx, w.getPath(scriptName), "tests/compatibility/testdata/script", "-ldflags=-s -X main.programName="+scriptName))
+	w.requireNoError(previousrelease.Version6.Build(w.ctx, w.getPath("previous"), "cmd/reprise", "-ldflags=-s"))
+	w.requireNoError(previousrelease.Version6.Build(w.ctx, w.getPath(scriptName), "tests/compatibility/testdata/script", "-ldflags=-s -X main.programName="+scriptName))
 	w.linkNodeExecutable(w.getPath("previous"))
 	c := &scriptCluster{
 		runningCluster: w.startNodes(localcluster.Config{Binary: w.getPath(nodeLinkName), Directory: w.getPath(clusterName), GroupCount: 1}),
-		recording:      &recording{FormatVersion: 5}, commits: &commitLog{timestamps: map[string]int64{}},
+		recording:      &recording{FormatVersion: 6}, commits: &commitLog{timestamps: map[string]int64{}},
 	}
 	c.deployBuild(scriptName)
 	c.startScripts("deposit", *pauseTransactionCount/3+1, func(index int) string { return fmt.Sprintf("add account-%d 3", index) })

@@ -1,3 +1,5 @@
+//go:build release
+
 package compatibility
 
 import (
@@ -36,9 +38,6 @@ const (
 )
 
 const unchangedTypesFlag = "--unchanged-types"
-
-// nodeLinkName is the symbolic link through which the nodes start.
-const nodeLinkName = "node"
 
 func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T) {
 	t.Parallel()
@@ -127,12 +126,6 @@ func startPreviousRelease(t *testing.T) *runningCluster {
 		Binary: w.getPath(nodeLinkName), Directory: w.getPath(clusterName), GroupCount: groupCount,
 		Endpoints: map[string]topology.Endpoint{"quotes": {URL: endpoint.URL, Idempotent: true}},
 	})
-}
-
-func (c *runningCluster) deployBuild(build string) {
-	c.Helper()
-	_, err := c.client.Deploy(c.ctx, c.readFile(build))
-	c.requireNoError(err)
 }
 
 // runClient returns the client's output. After the action "settle", it waits until the reply is recorded.

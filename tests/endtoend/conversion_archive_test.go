@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/localcluster"
-	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -27,7 +25,7 @@ func TestConvertedClusterContinuesItsArchive(t *testing.T) {
 			"rates": {URL: server.URL + "/rates", ReadOnly: new(true)},
 		},
 	}
-	h := startEarlierCluster(t, previousrelease.Version5, d.config, "payouts")
+	h := startPreviousCluster(t, d.config, "payouts")
 	d.harness = h.harness
 	payJob := func(job string) {
 		d.jobs = append(d.jobs, job)
@@ -40,7 +38,7 @@ func TestConvertedClusterContinuesItsArchive(t *testing.T) {
 	// The first converter records its time. The delay lets the followers archive the seal.
 	markerPath := filepath.Join(t.TempDir(), "converting")
 	h.restartWithConverterPrefix()(fmt.Sprintf("mkdir %q 2>/dev/null; sleep 3;", markerPath))
-	d.requireCommand(true, "Converting", "cluster", "upgrade", "--to=6")
+	d.requireCommand(true, "Converting", "cluster", "upgrade", "--to=7")
 	payJob("after")
 	d.requireCommand(true, "The archive's cut is at", "cluster", "status", "--wait")
 
@@ -49,8 +47,8 @@ func TestConvertedClusterContinuesItsArchive(t *testing.T) {
 	d.planRestore("This rehearsal has the state of", "--rehearsal", "--time", marker.ModTime().Format(time.RFC3339Nano))
 	plan, err := os.ReadFile(d.getPlanPath())
 	d.requireNoError(err)
-	if !strings.Contains(string(plan), `"format_version": 5`) {
-		t.Errorf("the plan for the time of the conversion is %s, expected a cut of format version 5", plan)
+	if !strings.Contains(string(plan), `"format_version": 6`) {
+		t.Errorf("the plan for the time of the conversion is %s, expected a cut of format version 6", plan)
 	}
 	for group := range d.config.GroupCount {
 		d.restoreNode(true, "Restored", group, 0, filepath.Join(t.TempDir(), "data"))
@@ -61,23 +59,4 @@ func TestConvertedClusterContinuesItsArchive(t *testing.T) {
 	requireCommand(t, true, "The restore is exact", "restore", "seal", d.getPlanPath(), "--stop-source")
 	d.startRestoredCluster()
 	d.resumeAndCheck()
-}
-
-func TestConversionAdoptsTheWitnessThatTheBridgeIgnores(t *testing.T) {
-	t.Parallel()
-	config := localcluster.Config{GroupCount: 1, Archive: topology.Archive{URL: "file://" + t.TempDir()}}
-	h, witnessDirectory := startEarlierCluster(t, previousrelease.Version5, config, "payouts"), t.TempDir()
-	h.cluster.GetTopology().Archive.URL += "#witness=file://" + witnessDirectory
-	h.requireNoError(h.cluster.GetTopology().Save(h.cluster.GetTopologyPath()))
-	h.restartAllNodes()
-	absent := platform.NodeID{Slot: 4}
-	h.requireNoError(h.cluster.Kill(absent))
-	h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
-	h.requireNoError(h.cluster.Restart(absent))
-	h.requireNoError(h.cluster.WaitUntilCaughtUp(h.ctx, absent, true))
-	h.waitUntil("the witness has receipts", func() bool {
-		receipts, _ := filepath.Glob(filepath.Join(witnessDirectory, "*", platform.WitnessDirectory, "group-0", "*"))
-		return len(receipts) > 0
-	})
-	h.requireCommand(true, "The archive's cut is at", "cluster", "status", "--wait")
 }

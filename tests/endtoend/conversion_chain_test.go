@@ -1,96 +1,52 @@
+//go:build release
+
 package endtoend
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/localcluster"
-	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
-
-func (h conversionHarness) restartNode(id platform.NodeID) {
-	h.Helper()
-	h.requireNoError(h.cluster.Restart(id))
-	h.requireNoError(h.cluster.WaitUntilCaughtUp(h.ctx, id, true))
-}
 
 // The nodes of such a cluster store and report the commit of its first conversion, which must not count for the second.
 func TestClusterIsConvertedASecondTime(t *testing.T) {
 	t.Parallel()
-	h := startEarlierCluster(t, previousrelease.Version4, localcluster.Config{GroupCount: 1}, "orders")
+	h := startEarlierCluster(t, previousrelease.Version5, localcluster.Config{GroupCount: 1}, "orders")
 	buildBridge(t, buildinfo.Bridge5)
-	h.startTransaction("first", "access", orderAccess{Key: "key", Length: 10})
-	h.requireResult("first", 0)
-	fourthRelease := filepath.Join(t.TempDir(), "reprise")
-	h.requireNoError(previousrelease.Version5.Build(h.ctx, fourthRelease, "cmd/reprise"))
-	h.requireNoError(os.Symlink(filepath.Join(binaryDirectory, buildinfo.Bridge4.Name), filepath.Join(filepath.Dir(fourthRelease), buildinfo.Bridge4.Name)))
-	h.linkExecutable(fourthRelease)
 	h.restartAllNodes()
-	if output, err := exec.CommandContext(h.ctx, fourthRelease, "cluster", "upgrade", "--to=5", "--address="+h.cluster.GetClientAddresses()[0]).CombinedOutput(); err != nil {
-		t.Fatalf("the first conversion fails with %v:\n%s", err, output)
-	}
-	h.startTransaction("second", "access", orderAccess{Key: "key", Length: 20})
-	h.requireResult("second", 10)
+	h.requireCommand(false, "run 'reprise-format6 cluster upgrade --to 6' first", "cluster", "upgrade", "--to=7")
+	h.runBridge("cluster", "upgrade", "--to=6")
+	h.previousPath = buildReleasePackage(t, previousrelease.Version6, "cmd/reprise")
+	h.linkExecutable(h.previousPath)
+	h.restartAllNodes()
+	h.checkConversionOfEachNode()
+}
 
+// Format version 5 has derived replacement keys differently, and its history passes through both conversions.
+func TestReplacementKeyOfFormat5IsNoOrphan(t *testing.T) {
+	t.Parallel()
+	buildBridge(t, buildinfo.Bridge5)
+	buildBridge(t, buildinfo.Bridge6)
+	h := conversionHarness{linkPath: filepath.Join(t.TempDir(), "reprise")}
+	testkit.RequireNoError(t, os.Symlink(buildReleasePackage(t, previousrelease.Version5, "cmd/reprise"), h.linkPath))
+	d := startPayoutDrillWith(t, h.linkPath, buildReleasePackage(t, previousrelease.Version5, "tests/endtoend/testdata/payouts"), 1, topology.Archive{})
+	h.harness = d.harness
+	d.reassignFirstKey()
+	d.takeEqualJob("worker")
+	d.requireOutcome("worker", "")
 	h.linkExecutable(getNodeExecutable())
-	ids := h.cluster.GetTopology().ListNodeIDs()
-	for _, id := range ids {
-		h.requireCommand(false, "runs an earlier release", "cluster", "upgrade", "--to=6")
-		h.restartNode(id)
+	h.restartAllNodes()
+	h.runBridge("cluster", "upgrade", "--to=6")
+	d.restoreBackup(upgradeHarness{harness: d.harness}.createBackupWith(h.linkPath))
+	processed, _ := d.bank.listPayments()
+	if len(processed) != 2 {
+		t.Fatalf("the bank has %d payments, expected 2", len(processed))
 	}
-
-	// A node needs the bridge for its data, and also to join its group without any.
-	h.requireNoError(h.cluster.Kill(ids[4]))
-	withoutBridge := filepath.Join(t.TempDir(), "reprise")
-	h.requireNoError(os.Link(getNodeExecutable(), withoutBridge))
-	h.requireNodeRefusal(withoutBridge, ids[4], "go install "+buildinfo.Bridge5.GetPackagePath())
-	h.requireNoError(h.cluster.Erase(ids[4]))
-	h.restartNode(ids[4])
-	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
-
-	// The converted nodes would refuse a node that spells its address differently.
-	respelled, err := topology.Load(h.cluster.GetTopologyPath())
-	h.requireNoError(err)
-	address := &respelled.Groups[0].Nodes[0].Client
-	*address = "localhost" + (*address)[strings.LastIndex(*address, ":"):]
-	h.requireNoError(respelled.Save(h.cluster.GetTopologyPath()))
-	h.restartNode(ids[1])
-	h.requireCommand(false, fmt.Sprintf("node 0/1 has %s for it", *address), "cluster", "upgrade", "--to=6")
-	h.requireNoError(h.cluster.GetTopology().Save(h.cluster.GetTopologyPath()))
-	h.restartNode(ids[1])
-
-	// A restarted node keeps its converted state, because it may learn of the commit before it could convert again.
-	// No node hands over to its successor yet.
-	const convertedText, startText = "converted the sealed state", "node is listening"
-	expectedCount, expectedStartCount := h.countLogText(convertedText)+len(ids), h.countLogText(startText)+len(ids)
-	h.enterUpgradePhase(1, reprisev1.UpgradePhase_UPGRADE_PHASE_DRAINING)
-	h.enterUpgradePhase(1, reprisev1.UpgradePhase_UPGRADE_PHASE_SEALED)
-	for _, id := range ids {
-		hasConverted := func() bool {
-			status, _ := h.getUpgradeService(id.Slot).GetUpgradeStatus(h.ctx, &reprisev1.GetUpgradeStatusRequest{})
-			return status.GetConvertedHash() != 0
-		}
-		h.waitUntil("the node has converted", hasConverted)
-		h.requireNoError(h.cluster.Restart(id))
-		h.waitUntil("the restarted node has converted", hasConverted)
-	}
-	if count, startCount := h.countLogText(convertedText), h.countLogText(startText); count > expectedCount || startCount > expectedStartCount {
-		t.Errorf("the nodes have converted %d times and started %d times, expected %d and %d", count, startCount, expectedCount, expectedStartCount)
-	}
-	h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
-	h.startTransaction("third", "access", orderAccess{Key: "key"})
-	h.requireResult("third", 20)
-	if count := h.countLogText("upgraded without this node"); count > 0 {
-		t.Errorf("%d nodes have rebuilt their replicas, expected none", count)
-	}
-	h.requireNoError(h.cluster.Kill(ids[0]))
-	h.requireNodeRefusal(fourthRelease, ids[0], platform.ErrUnsupportedFormat.Error())
+	d.requireCommand(true, "booked 0 replies and sent 0", "restore", "release", "bank", "--processed", writeJSONLines(d.harness, processed...))
 }

@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,7 +11,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -23,26 +23,46 @@ type conversionHarness struct {
 	*harness
 	programs               *programCluster
 	linkPath, previousPath string
-	bridge                 buildinfo.Bridge
 }
 
-var bridgeBuilds = map[buildinfo.Bridge]*sync.Once{buildinfo.Bridge4: {}, buildinfo.Bridge5: {}}
+var bridgeBuilds = map[buildinfo.Bridge]*sync.Once{buildinfo.Bridge4: {}, buildinfo.Bridge5: {}, buildinfo.Bridge6: {}}
 
 func buildBridge(t *testing.T, bridge buildinfo.Bridge) {
 	bridgeBuilds[bridge].Do(func() { testkit.RequireNoError(t, previousrelease.BuildBridge(t.Context(), bridge, binaryDirectory)) })
 }
 
+type releasePackage struct {
+	release            previousrelease.Release
+	packagePath, flags string
+}
+
+// releaseBuilds has a func() (string, error) for each releasePackage.
+var releaseBuilds sync.Map
+
+// buildReleasePackage returns the path of an executable that all tests share.
+func buildReleasePackage(t *testing.T, release previousrelease.Release, packagePath string, flags ...string) string {
+	build, _ := releaseBuilds.LoadOrStore(releasePackage{release, packagePath, fmt.Sprint(flags)}, sync.OnceValues(func() (string, error) {
+		directory, err := os.MkdirTemp(binaryDirectory, "release-")
+		if err != nil {
+			return "", err
+		}
+		path := filepath.Join(directory, filepath.Base(packagePath))
+		return path, release.Build(context.Background(), path, packagePath, flags...)
+	}))
+	path, err := build.(func() (string, error))()
+	testkit.RequireNoError(t, err)
+	return path
+}
+
+// startPreviousCluster runs testdata/program on the previous release. The next start of a node uses the present one.
+func startPreviousCluster(t *testing.T, config localcluster.Config, program string) conversionHarness {
+	return startEarlierCluster(t, previousrelease.Version6, config, program)
+}
+
 func startEarlierCluster(t *testing.T, release previousrelease.Release, config localcluster.Config, program string) conversionHarness {
-	directory := t.TempDir()
-	h := conversionHarness{linkPath: filepath.Join(directory, "reprise"), previousPath: filepath.Join(directory, "previous")}
-	h.bridge = buildinfo.Bridge4
-	if release == previousrelease.Version5 {
-		h.bridge = buildinfo.Bridge5
-	}
-	buildBridge(t, h.bridge)
-	programPath := filepath.Join(directory, program)
-	testkit.RequireNoError(t, release.Build(t.Context(), h.previousPath, "cmd/reprise"))
-	testkit.RequireNoError(t, release.Build(t.Context(), programPath, "tests/endtoend/testdata/"+program))
+	buildBridge(t, buildinfo.Bridge6)
+	h := conversionHarness{linkPath: filepath.Join(t.TempDir(), "reprise"), previousPath: buildReleasePackage(t, release, "cmd/reprise")}
+	programPath := buildReleasePackage(t, release, "tests/endtoend/testdata/"+program)
 	testkit.RequireNoError(t, os.Symlink(h.previousPath, h.linkPath))
 	config.Binary, config.Directory = h.linkPath, t.TempDir()
 	h.harness, h.programs = startConfiguredCluster(t, config)
@@ -72,15 +92,23 @@ eval "$prefix"' "$executable" "$@"'
 	const launcherFormat = "#!/bin/sh\nexport %s=%q\nexec %q \"$@\"\n"
 	h.requireNoError(os.WriteFile(successorPath, fmt.Appendf(nil, successorFormat, filepath.Join(binaryDirectory, "reprise"), prefixPath), 0o700))
 	h.requireNoError(os.Remove(h.linkPath))
-	h.requireNoError(os.WriteFile(h.linkPath, fmt.Appendf(nil, launcherFormat, h.bridge.SuccessorVariable, successorPath, filepath.Join(binaryDirectory, h.bridge.Name)), 0o700))
+	h.requireNoError(os.WriteFile(h.linkPath, fmt.Appendf(nil, launcherFormat, buildinfo.BridgeSuccessorVariable, successorPath, filepath.Join(binaryDirectory, buildinfo.Bridge6.Name)), 0o700))
 	h.restartAllNodes()
 	return func(prefix string) { h.requireNoError(os.WriteFile(prefixPath, []byte(prefix+"\n"), 0o600)) }
+}
+
+func (h conversionHarness) restartAllNodes() {
+	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
+		h.requireNoError(h.cluster.Kill(id))
+	}
+	h.requireNoError(h.cluster.Recover())
+	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
 }
 
 // killUpgradeAt kills the command once it has reported step.
 func (h conversionHarness) killUpgradeAt(step string) {
 	h.Helper()
-	command := exec.CommandContext(h.ctx, h.linkPath, "cluster", "upgrade", "--to=6", "--address="+h.cluster.GetClientAddresses()[0])
+	command := exec.CommandContext(h.ctx, h.linkPath, "cluster", "upgrade", "--to=7", "--address="+h.cluster.GetClientAddresses()[0])
 	progress, err := command.StderrPipe()
 	h.requireNoError(err)
 	h.requireNoError(command.Start())
@@ -108,18 +136,15 @@ func (h conversionHarness) requireNodeRefusal(executable string, id platform.Nod
 
 func TestConversionUnderLoadSurvivesAbortAndAbsentNodes(t *testing.T) {
 	config := startCountedFeed(t).newConfig(2)
-	feed := config.Endpoints[settlement.FuelPriceEndpoint]
-	feed.Idempotent, feed.ReadOnly = true, nil
-	config.Endpoints[settlement.FuelPriceEndpoint] = feed
-	h := startEarlierCluster(t, previousrelease.Version4, config, "program")
+	h := startPreviousCluster(t, config, "program")
 	load := startContractLoad(h.harness)
-	h.requireCommand(false, "runs an earlier release", "cluster", "upgrade", "--to=6")
+	h.requireCommand(false, "runs an earlier release", "cluster", "upgrade", "--to=7")
 
 	absent, erased := platform.NodeID{Group: 1, Slot: 4}, platform.NodeID{Group: 0, Slot: 3}
 	h.requireNoError(h.cluster.Kill(absent))
 	withoutBridge := filepath.Join(t.TempDir(), "reprise")
 	h.requireNoError(os.Link(filepath.Join(binaryDirectory, "reprise"), withoutBridge))
-	h.requireNodeRefusal(withoutBridge, absent, "go install "+h.bridge.GetPackagePath())
+	h.requireNodeRefusal(withoutBridge, absent, "go install "+buildinfo.Bridge6.GetPackagePath())
 	for slot := platform.GroupSize - 1; slot >= 0; slot-- {
 		for group := range config.GroupCount {
 			h.requireNoError(h.cluster.Restart(platform.NodeID{Group: group, Slot: slot}))
@@ -130,22 +155,15 @@ func TestConversionUnderLoadSurvivesAbortAndAbsentNodes(t *testing.T) {
 	h.requireNoError(h.cluster.Restart(erased))
 	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
 
-	h.requireCommand(false, "no value of read_only", "cluster", "upgrade", "--to=6")
-	feed.ReadOnly = new(true)
-	h.cluster.GetTopology().Endpoints[settlement.FuelPriceEndpoint] = feed
-	h.requireNoError(h.cluster.GetTopology().Save(h.cluster.GetTopologyPath()))
-	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
-		h.requireNoError(h.cluster.Reload(id))
-	}
 	h.requireNoError(h.cluster.Kill(absent))
 	load.waitForCommits(100)
 
 	h.killUpgradeAt("Converting")
-	h.requireCommand(true, "serves format version 4", "cluster", "upgrade", "--abort")
+	h.requireCommand(true, "serves format version 6", "cluster", "upgrade", "--abort")
 	load.waitForCommits(100)
 	h.killUpgradeAt("Converting")
 	h.requireNoError(h.cluster.Restart(erased))
-	h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
+	h.requireCommand(true, "Format version 7 is active", "cluster", "upgrade", "--to=7")
 	h.requireCommand(false, "is committed", "cluster", "upgrade", "--abort")
 	load.waitForCommits(100)
 
@@ -154,8 +172,6 @@ func TestConversionUnderLoadSurvivesAbortAndAbsentNodes(t *testing.T) {
 	h.requireNoError(h.cluster.WaitUntilCaughtUp(h.ctx, absent, true))
 	h.programs.settleContracts(load.stopLoad())
 	h.requireNoError(h.cluster.Kill(platform.NodeID{}))
-	clear(h.cluster.GetTopology().Endpoints)
-	h.requireNoError(h.cluster.GetTopology().Save(h.cluster.GetTopologyPath()))
 	h.requireNodeRefusal(h.previousPath, platform.NodeID{}, platform.ErrUnsupportedFormat.Error())
 }
 
@@ -167,4 +183,18 @@ func (h conversionHarness) countLogText(text string) (count int) {
 		count += strings.Count(string(content), text)
 	}
 	return count
+}
+
+// runBridge runs a command of reprise-format6 against the cluster.
+func (h conversionHarness) runBridge(arguments ...string) {
+	h.Helper()
+	h.runExecutable(filepath.Join(binaryDirectory, buildinfo.Bridge6.Name), arguments...)
+}
+
+func (h conversionHarness) runExecutable(path string, arguments ...string) {
+	h.Helper()
+	command := exec.CommandContext(h.ctx, path, append(arguments, "--address="+h.cluster.GetClientAddresses()[0])...)
+	if output, err := command.CombinedOutput(); err != nil {
+		h.Fatalf("%s %q fails with %v:\n%s", filepath.Base(path), arguments, err, output)
+	}
 }

@@ -10,12 +10,11 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 )
 
 func TestConversionLosesNothingAfterAFailedWrite(t *testing.T) {
 	t.Parallel()
-	h := startEarlierCluster(t, previousrelease.Version4, localcluster.Config{GroupCount: 1}, "orders")
+	h := startPreviousCluster(t, localcluster.Config{GroupCount: 1}, "orders")
 	padding := make([]byte, 40<<10)
 	_, _ = rand.Read(padding)
 	h.startTransaction("open", "hold", orderAccess{Key: "open", Padding: padding})
@@ -36,12 +35,12 @@ func TestConversionLosesNothingAfterAFailedWrite(t *testing.T) {
 			h.requireOutcome(key, "")
 		}
 		setPrefix("ulimit -f " + limit + ";")
-		h.requireCommand(false, "file too large", "cluster", "upgrade", "--to=6", "--timeout=30s")
+		h.requireCommand(false, "file too large", "cluster", "upgrade", "--to=7", "--timeout=30s")
 	}
-	h.requireCommand(true, "serves format version 4", "cluster", "upgrade", "--abort")
+	h.requireCommand(true, "serves format version 6", "cluster", "upgrade", "--abort")
 	failing := platform.NodeID{Slot: 4}
 	setPrefix(fmt.Sprintf(`case "$2" in %q/*) ulimit -f 0;; esac;`, h.cluster.GetPaths(failing).DataDirectory))
-	h.requireCommand(true, "Format version 6 is active", "cluster", "upgrade", "--to=6")
+	h.requireCommand(true, "Format version 7 is active", "cluster", "upgrade", "--to=7")
 	h.waitUntil("the failing node rebuilds itself", func() bool { return h.countLogText("upgraded without this node") > 0 })
 	h.requireNoError(h.cluster.WaitUntilCaughtUp(h.ctx, failing, true))
 	for _, key := range keys {

@@ -17,10 +17,8 @@ import (
 
 const (
 	// backdatingFlag puts a node's clock back by more than the default TTL of a message.
-	backdatingFlag = "-X github.com/gendry-freight/reprise/internal/platform/eventloop.wallClockOffsetText=-192h"
-	// previousBackdatingFlag is backdatingFlag for the package layout of the previous release.
-	previousBackdatingFlag = "-X github.com/gendry-freight/reprise/internal/eventloop.wallClockOffsetText=-192h"
-	orderingDeadline       = 30 * 24 * time.Hour
+	backdatingFlag   = "-X github.com/gendry-freight/reprise/internal/platform/eventloop.wallClockOffsetText=-192h"
+	orderingDeadline = 30 * 24 * time.Hour
 )
 
 var (

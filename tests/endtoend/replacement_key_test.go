@@ -8,8 +8,6 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/format/buildinfo"
-	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -56,20 +54,4 @@ func TestAuditOfAnAbortAfterAReplacementKeyVerifies(t *testing.T) {
 	requireCommand(t, true, "", "build", "./testdata/payouts", "--output", executable)
 	d.requireCommand(true, "", "export", "worker", "--output", exportPath)
 	requireCommand(t, true, key, "verify", exportPath, "--executable", executable, "--unsigned=bank", "--unsigned=rates")
-}
-
-func TestReplacementKeyOfFormat5IsNoOrphan(t *testing.T) {
-	t.Parallel()
-	buildBridge(t, buildinfo.Bridge5)
-	d := startPayoutDrillWith(t, buildReleasePackage(t, previousrelease.Version5, "cmd/reprise"),
-		buildReleasePackage(t, previousrelease.Version5, "tests/endtoend/testdata/payouts"), 1, topology.Archive{})
-	d.reassignFirstKey()
-	d.takeEqualJob("worker")
-	d.requireOutcome("worker", "")
-	d.restoreBackup(upgradeHarness{harness: d.harness}.createBackupWith(d.config.Binary))
-	processed, _ := d.bank.listPayments()
-	if len(processed) != 2 {
-		t.Fatalf("the bank has %d payments, expected 2", len(processed))
-	}
-	d.requireCommand(true, "booked 0 replies and sent 0", "restore", "release", "bank", "--processed", writeJSONLines(d.harness, processed...))
 }

@@ -1,31 +1,31 @@
 package endtoend
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
+	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 )
 
 func TestRepeatedProofPrecedesOverdueTimeouts(t *testing.T) {
 	t.Parallel()
 	t.Run("this release", func(t *testing.T) {
 		t.Parallel()
-		startOrderingCluster(t, buildBackdatedNode(t), buildOrderingProgram(t)).checkOverdueTimeouts(nil)
+		startOrderingCluster(t, buildBackdatedNode(t), buildOrderingProgram(t)).checkOverdueTimeouts()
 	})
 	t.Run("previous release", func(t *testing.T) {
 		t.Parallel()
-		buildBridge(t, buildinfo.Bridge4)
-		node := buildPreviousPackage(t, "cmd/reprise", "-ldflags=-s "+previousBackdatingFlag)
-		program := buildPreviousPackage(t, "tests/endtoend/testdata/ordering")
-		startOrderingCluster(t, node, program).checkOverdueTimeouts(client.ErrAlreadyUsed)
+		buildBridge(t, buildinfo.Bridge6)
+		node := buildReleasePackage(t, previousrelease.Version6, "cmd/reprise", "-ldflags=-s "+backdatingFlag)
+		program := buildReleasePackage(t, previousrelease.Version6, "tests/endtoend/testdata/ordering")
+		startOrderingCluster(t, node, program).checkOverdueTimeouts()
 	})
 }
 
 // checkOverdueTimeouts takes a backup of a backdated cluster, and restores it at the present date.
-func (h orderingHarness) checkOverdueTimeouts(expectedRepetitionError error) {
+func (h orderingHarness) checkOverdueTimeouts() {
 	t := h.T
 	var delivered []client.StartRequest
 	var proofs []client.Message
@@ -55,7 +55,7 @@ func (h orderingHarness) checkOverdueTimeouts(expectedRepetitionError error) {
 	h.requireCommand(true, "stopped until", "restore", "status")
 	h.programs.sendAll(proofs[:2]...)
 	repetition, err := h.client.Send(h.ctx, buffered)
-	if !errors.Is(err, expectedRepetitionError) || err == nil && !repetition.Duplicate {
+	if err != nil || !repetition.Duplicate {
 		t.Errorf("repeating a message that is held beyond its TTL gives %+v, %v, expected a duplicate", repetition, err)
 	}
 	repeated := newWaiter("repeated", "receive", 0, "buffered")

@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 )
 
 // depositAndStream commits one deposit per account. The stream from cursor must have exactly those.
@@ -71,12 +72,12 @@ func TestCursorOfAnotherHistoryIsRefused(t *testing.T) {
 	h.requireStreamedDeposits(earlyCursor, "b", "c", "d", "e")
 }
 
-func TestStaleCursorIsRefusedAfterTheRestoreOfAVersion2Backup(t *testing.T) {
+func TestStaleCursorIsRefusedAfterTheRestoreOfThePreviousReleasesBackup(t *testing.T) {
 	t.Parallel()
-	buildBridge(t, buildinfo.Bridge4)
-	config := localcluster.Config{Binary: buildPreviousRelease(t), Directory: t.TempDir()}
+	buildBridge(t, buildinfo.Bridge6)
+	config := localcluster.Config{Binary: buildReleasePackage(t, previousrelease.Version6, "cmd/reprise"), Directory: t.TempDir()}
 	source, _ := startConfiguredCluster(t, config)
-	executable, err := os.ReadFile(buildPreviousPackage(t, "tests/endtoend/testdata/program"))
+	executable, err := os.ReadFile(buildReleasePackage(t, previousrelease.Version6, "tests/endtoend/testdata/program"))
 	source.requireNoError(err)
 	_, err = source.client.Deploy(source.ctx, executable)
 	source.requireNoError(err)

@@ -39,7 +39,7 @@ func TestReleaseIsABridgeToTheNextFormat(t *testing.T) {
 	script := fmt.Sprintf("#!/bin/sh\n[ $1 = node ] || exec %q \"$@\"\ntouch \"$0-$$\"\nexec sleep 600\n", executable)
 	testkit.RequireNoError(t, os.WriteFile(successor, []byte(script), 0o700))
 	config := startCountedFeed(t).newConfig(1)
-	config.Environment = []string{"REPRISE_FORMAT6_SUCCESSOR=" + successor}
+	config.Environment = []string{"REPRISE_FORMAT7_SUCCESSOR=" + successor}
 	h := startCluster(t, config)
 	load := startContractLoad(h)
 	load.waitForCommits(100)

@@ -14,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -133,7 +134,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 }
 
 func TestPreviousReleaseRefusesTheLogOfANewCluster(t *testing.T) {
-	previous := buildPreviousRelease(t)
+	previous := buildReleasePackage(t, previousrelease.Version6, "cmd/reprise")
 	h := upgradeHarness{harness: startCluster(t, startCountedFeed(t).newConfig(1))}
 	initialJoinCount := h.countLogText(joinMessage)
 	h.depositFunds("account", 7)

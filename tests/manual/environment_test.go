@@ -52,7 +52,8 @@ func createRepository(t *testing.T) string {
 		git -c user.name=Test -c user.email=test@example.com commit --quiet --message=Release
 		git tag "$VERSION"
 		git reset --quiet --hard
-		git fetch --quiet "$SOURCE" ` + buildinfo.Bridge4.Commit + `:refs/heads/bridge4 ` + buildinfo.Bridge5.Commit + `:refs/heads/bridge5`)
+		git fetch --quiet "$SOURCE" ` + buildinfo.Bridge4.Commit + `:refs/heads/bridge4 ` + buildinfo.Bridge5.Commit + `:refs/heads/bridge5 ` +
+		buildinfo.Bridge6.Commit + `:refs/heads/bridge6`)
 	return directory
 }
 

@@ -34,7 +34,7 @@ func (s *shell) requireWorkingInstallation() {
 func TestInstallationFromGitRunsTheDemoAndTheTutorial(t *testing.T) {
 	skipWithoutCommands(t, "git", "curl")
 	s := startShell(t, t.TempDir(), append(getPrivateModuleEnvironment(t), "REPOSITORY=file://"+createRepository(t),
-		"FORMAT4_COMMIT="+buildinfo.Bridge4.Commit, "FORMAT5_COMMIT="+buildinfo.Bridge5.Commit)...)
+		"FORMAT4_COMMIT="+buildinfo.Bridge4.Commit, "FORMAT5_COMMIT="+buildinfo.Bridge5.Commit, "FORMAT6_COMMIT="+buildinfo.Bridge6.Commit)...)
 	s.runSections(installationPage, "From a git repository")
 	s.requireWorkingInstallation()
 
@@ -74,7 +74,7 @@ func TestReleaseArchives(t *testing.T) {
 					if [ -e "../$path" ]; then diff -r "../$path" "$TARGET/$path"; fi
 				done
 				test -s "$TARGET/licenses/go.etcd.io/raft/v3/LICENSE"`)
-			for _, name := range []string{"reprise", "freight", buildinfo.Bridge4.Name, buildinfo.Bridge5.Name} {
+			for _, name := range []string{"reprise", "freight", buildinfo.Bridge4.Name, buildinfo.Bridge5.Name, buildinfo.Bridge6.Name} {
 				executable, err := elf.Open(filepath.Join(directory, "bin", name))
 				testkit.RequireNoError(t, err)
 				if interpreter := executable.Section(".interp"); executable.Machine != expectedMachine || interpreter != nil {

@@ -6,8 +6,8 @@
 // Most faults last 3.5 s. Each scenario ends with a full recovery. snapshot_log_bytes is 512 KiB, so a node that was down
 // usually needs a snapshot.
 //
-//   - Maintenance: An upgrade from the first release: one node starts too early and goes back, all restart on the present
-//     release, the cluster converts to format version 6, and transactions migrate to the present SDK; SIGTERM to all
+//   - Maintenance: An upgrade from the fifth release: one node starts too early and goes back, all restart on the present
+//     release, the cluster converts to format version 7, and transactions migrate to the present SDK; SIGTERM to all
 //     leaders, five times; a leader moves to a new address, and its old machine returns; the feed's key and all
 //     certificates are rotated, and a leader reloads an invalid file; a backup.
 //   - Release: A dry run, a deployment, a migration, a rollback and a removal; a migration and a pause, each with a

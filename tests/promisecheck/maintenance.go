@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/tests/promisecheck/cluster"
 	"github.com/gendry-freight/reprise/tests/promisecheck/feed"
 	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
@@ -115,7 +116,7 @@ func upgradeCluster(j *injector) {
 		if err := j.waitForRecovery(context.Background()); err != nil {
 			return err
 		}
-		return errors.Join(j.cluster.ReloadReadOnly(true), j.cluster.Operator.RunCommand("cluster", "upgrade", "--to", "6"), j.cluster.ReloadReadOnly(false))
+		return j.cluster.Operator.RunCommand("cluster", "upgrade", "--to", fmt.Sprint(formatversion.Latest))
 	})
 	// The outage is no maintenance without aborts: the starts that it has delayed then contend for the same locks.
 	time.Sleep(faultDuration)
@@ -124,7 +125,7 @@ func upgradeCluster(j *injector) {
 		deployment, err := j.workload.AddDeployment(j.programPath)
 		j.err = errors.Join(j.err, err)
 		j.runDeploymentCommand(record.Activate, deployment, "deploy", j.programPath)
-		j.runDeploymentCommand(record.Migrate, deployment, "deployment", "migrate", deployment, "--unchanged-types")
+		j.runDeploymentCommand(record.Migrate, deployment, "deployment", "migrate", deployment)
 		j.workload.MarkUpgraded()
 
 		node := j.cluster.Groups[j.group][j.getSlots()[1]]

@@ -108,7 +108,7 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 			return nil, err
 		}
 		if hasUpgrade {
-			if err := previousrelease.BuildBridge(ctx, buildinfo.Bridge4, options.directory); err != nil {
+			if err := previousrelease.BuildBridge(ctx, buildinfo.Bridge6, options.directory); err != nil {
 				return nil, err
 			}
 		}
@@ -116,13 +116,13 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 	nodeBinary, firstProgramPath := options.binary, programPath
 	if hasUpgrade {
 		firstProgramPath = filepath.Join(options.directory, "program-previous")
-		if err := previousrelease.Version2.Build(ctx, firstProgramPath, "tests/promisecheck/program"); err != nil {
+		if err := previousrelease.Version6.Build(ctx, firstProgramPath, "tests/promisecheck/program"); err != nil {
 			return nil, err
 		}
 		nodeBinary = options.previousBinary
 		if nodeBinary == "" {
 			nodeBinary = filepath.Join(options.directory, "reprise-previous")
-			if err := previousrelease.Version2.Build(ctx, nodeBinary, "cmd/reprise"); err != nil {
+			if err := previousrelease.Version6.Build(ctx, nodeBinary, "cmd/reprise"); err != nil {
 				return nil, err
 			}
 		}

@@ -24,7 +24,7 @@ func (s *ArchiveSource) importCut(
 		return err
 	}
 	rows := exportedRows(filepath.Join(workingDirectory, exportDirectoryName))
-	if err := upgrade.ExportArchive(ctx, s.plan.Cut.FormatVersion, request, string(rows)); err != nil {
+	if err := upgrade.ExportArchive(ctx, request, string(rows)); err != nil {
 		return err
 	}
 	config, stateDirectory := newReplicaConfig(group, s.plan.Cut.InitialGroupCount, workingDirectory), filepath.Join(workingDirectory, "snapshot")

@@ -25,15 +25,12 @@ func (s *Source) exportEarlierFormat(ctx context.Context, workingDirectory strin
 	if s.Groups[0].FormatVersion == formatversion.Latest {
 		return s, nil
 	}
-	exported, diagnostics := *s, s.Diagnostics
+	exported := *s
 	exported.exportDirectory = filepath.Join(workingDirectory, exportDirectoryName)
-	if diagnostics == nil {
-		diagnostics = io.Discard
-	}
 	if err := os.Mkdir(exported.exportDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	return &exported, upgrade.ExportBackup(ctx, s.Groups[0].FormatVersion, s.directory, exported.exportDirectory, diagnostics)
+	return &exported, upgrade.ExportBackup(ctx, s.directory, exported.exportDirectory)
 }
 
 func (r exportedRows) readRows(group int, read func(rows io.Reader) error) error {

@@ -39,8 +39,6 @@ type Source struct {
 	directory string
 	// exportDirectory is set in a result of exportEarlierFormat.
 	exportDirectory string
-	// Diagnostics, unless nil, gets the list of keys that an earlier release has damaged.
-	Diagnostics io.Writer
 	// OnProgress, unless nil, gets the number of stored bytes that were just processed. It may be called concurrently.
 	OnProgress func(byteCount int)
 }
@@ -51,8 +49,8 @@ func Open(directory string) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	for index, group := range manifest.Groups {
-		if err := formatversion.CheckSupported(group.FormatVersion); group.FormatVersion > formatversion.Latest {
+	for _, index := range manifest.GetLayout().ListGroups() {
+		if err := formatversion.CheckRestorable(manifest.Groups[index].FormatVersion); err != nil {
 			return nil, fmt.Errorf("group %d of the backup: %w", index, err)
 		}
 	}

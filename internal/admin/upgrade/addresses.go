@@ -17,25 +17,26 @@ import (
 func (c *Cluster) checkAddresses(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, minorityTimeout)
 	defer cancel()
-	views := make([]*reprisev1.Topology, c.Router.GetGroupCount()*platform.GroupSize)
+	ids := listNodes(c.groups)
+	views := make([]*reprisev1.Topology, len(ids))
 	var calls errgroup.Group
 	for index := range views {
 		calls.Go(func() (err error) {
-			views[index], err = routing.GetNodeClient(c.Router, getNodeID(index), reprisev1connect.NewRepriseServiceClient).
+			views[index], err = routing.GetNodeClient(c.Router, ids[index], reprisev1connect.NewRepriseServiceClient).
 				GetTopology(ctx, &reprisev1.GetTopologyRequest{})
 			return err
 		})
 	}
 	_ = calls.Wait() // The conversion ignores the nodes that do not answer.
 	for senderIndex, senderView := range views {
-		sender := getNodeID(senderIndex)
+		sender := ids[senderIndex]
 		ownAddress := findAddress(senderView, sender)
 		for receiverIndex, receiverView := range views {
 			address := findAddress(receiverView, sender)
 			if ownAddress != "" && address != "" && !strings.EqualFold(address, ownAddress) {
 				return reprisev1.NewError(rpc.FailedPrecondition, "node %v has the client address %s, but node %v has %s for it and would refuse it "+
 					"after the conversion; spell each address alike in all topology files, and restart the nodes whose file has changed",
-					sender, ownAddress, getNodeID(receiverIndex), address)
+					sender, ownAddress, ids[receiverIndex], address)
 			}
 		}
 	}

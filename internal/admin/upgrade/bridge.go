@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,8 +12,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/childprocess"
 )
 
-// FindBridge returns the path of bridge, which is beside the running executable or on PATH.
-func FindBridge(bridge buildinfo.Bridge) (string, error) {
+// FindBridge returns the path of the bridge, which is beside the running executable or on PATH.
+func FindBridge() (string, error) {
+	bridge := buildinfo.Bridge6
 	self, err := os.Executable()
 	if err != nil {
 		return "", err
@@ -29,20 +29,20 @@ func FindBridge(bridge buildinfo.Bridge) (string, error) {
 		bridge.Name, filepath.Dir(self), bridge.GetPackagePath(), bridge.Commit)
 }
 
-// ExportBackup has a bridge verify the states of a backup of an earlier formatVersion, deliver their chunks in flight,
-// and write the file GetRowsPath for each group. diagnostics gets the list of damaged keys.
-func ExportBackup(ctx context.Context, formatVersion uint32, backupDirectory, outputDirectory string, diagnostics io.Writer) error {
-	return runBridge(ctx, buildinfo.GetBridge(formatVersion), nil, diagnostics, "export-backup", "--", backupDirectory, outputDirectory)
+// ExportBackup has the bridge verify the states of a backup of the previous format version, deliver their chunks in flight,
+// and write the file GetRowsPath for each group.
+func ExportBackup(ctx context.Context, backupDirectory, outputDirectory string) error {
+	return runBridge(ctx, nil, "export-backup", "--", backupDirectory, outputDirectory)
 }
 
 // ExportArchive is ExportBackup for the cut of an archive, which request describes in JSON. The history blocks in the rows of
 // a group follow those of its snapshot.
-func ExportArchive(ctx context.Context, formatVersion uint32, request []byte, outputDirectory string) error {
-	return runBridge(ctx, buildinfo.GetBridge(formatVersion), request, io.Discard, "export-archive", "--", outputDirectory)
+func ExportArchive(ctx context.Context, request []byte, outputDirectory string) error {
+	return runBridge(ctx, request, "export-archive", "--", outputDirectory)
 }
 
-func runBridge(ctx context.Context, bridge buildinfo.Bridge, input []byte, diagnostics io.Writer, arguments ...string) error {
-	path, err := FindBridge(bridge)
+func runBridge(ctx context.Context, input []byte, arguments ...string) error {
+	path, err := FindBridge()
 	if err != nil {
 		return err
 	}
@@ -50,10 +50,9 @@ func runBridge(ctx context.Context, bridge buildinfo.Bridge, input []byte, diagn
 	command := exec.CommandContext(ctx, path, arguments...)
 	command.Stdin, command.Stderr = bytes.NewReader(input), &output
 	if err := childprocess.Run(command, nil); err != nil {
-		return fmt.Errorf("%s: %w: %s", bridge.Name, err, bytes.TrimPrefix(bytes.TrimSpace(output.Bytes()), []byte("reprise: ")))
+		return fmt.Errorf("%s: %w: %s", buildinfo.Bridge6.Name, err, bytes.TrimPrefix(bytes.TrimSpace(output.Bytes()), []byte("reprise: ")))
 	}
-	_, err = output.WriteTo(diagnostics)
-	return err
+	return nil
 }
 
 // GetRowsPath returns the path of the exportfile that an export writes for group.

@@ -44,7 +44,10 @@ type Cluster struct {
 	// OnProgress gets one sentence for each step.
 	OnProgress func(string)
 
-	attempt uint64
+	// groups lists those below groupCount that are not retired, beginning with group 0.
+	groupCount int
+	groups     []int
+	attempt    uint64
 	// runningCount is the number of nodes that have answered before the commit.
 	runningCount int
 }
@@ -85,7 +88,7 @@ func (c *Cluster) runAttempt(ctx context.Context) error {
 	if latest.Phase == phaseSealed {
 		c.attempt = latest.Attempt
 	} else {
-		if err := cmp.Or(c.checkDiskSpace(ctx), c.checkAddresses(ctx)); err != nil {
+		if err := cmp.Or(c.checkDiskSpace(ctx), c.checkAddresses(ctx), c.checkLeaders(ctx), c.checkAnnouncedGroups(ctx)); err != nil {
 			return err
 		}
 		c.attempt = latest.Attempt + 1
@@ -98,10 +101,14 @@ func (c *Cluster) runAttempt(ctx context.Context) error {
 	if err != nil || slices.ContainsFunc(groups, isCommitted) {
 		return err
 	}
-	if !c.haveReached(groups, phaseSealed) || describeUnsettledWork(groups) != "" {
+	if !c.haveReached(groups, c.groups, phaseSealed) || c.raiseGroupCount(groups) || groups.describeUnsettledWork() != "" {
 		return cmp.Or(c.abortAttempt(ctx), error(errInterrupted))
 	}
-	c.reportSealedGroups(groups)
+	var transactionCount uint64
+	for _, status := range groups {
+		transactionCount += status.GetOpenTransactionCount()
+	}
+	c.reportProgress("Converting the sealed states, with %d open transactions.", transactionCount)
 	hashes, err := c.waitUntilConverted(ctx)
 	if err != nil {
 		return err
@@ -121,30 +128,34 @@ func (c *Cluster) advanceGroup(ctx context.Context, group int, request *reprisev
 		})
 }
 
+// queryLeader returns a status that follows every committed entry of group.
+func (c *Cluster) queryLeader(ctx context.Context, group int) (*reprisev1.UpgradeStatus, error) {
+	// No group has sealed attempt 0, so the request is void.
+	return c.advanceGroup(ctx, group, &reprisev1.AdvanceUpgradeRequest{Phase: phaseCommitted})
+}
+
 // advanceGroups sets the attempt of request. Group 0 is sealed after the other groups, and otherwise precedes them.
-func (c *Cluster) advanceGroups(ctx context.Context, request *reprisev1.AdvanceUpgradeRequest) (groups []*reprisev1.UpgradeStatus, err error) {
-	groups, request.Attempt = make([]*reprisev1.UpgradeStatus, c.Router.GetGroupCount()), c.attempt
+func (c *Cluster) advanceGroups(ctx context.Context, request *reprisev1.AdvanceUpgradeRequest) (groups groupStatuses, err error) {
+	groups, request.Attempt = make(groupStatuses, c.groupCount), c.attempt
+	advance := func(group int) (err error) {
+		groups[group], err = c.advanceGroup(ctx, group, request)
+		return err
+	}
 	if request.Phase != phaseSealed {
-		groups[0], err = c.advanceGroup(ctx, 0, request)
-		if err != nil || isCommitted(groups[0]) {
-			return groups[:1], err
+		if err := advance(0); err != nil || isCommitted(groups[0]) {
+			return groups, err
 		}
 	}
-	err = cmp.Or(routing.CallAllGroups(c.Router.GetShardMap(), func(group int) (err error) {
-		if group != 0 {
-			groups[group], err = c.advanceGroup(ctx, group, request)
-		}
-		return err
-	})...)
-	if err == nil && request.Phase == phaseSealed && c.haveReached(groups[1:], phaseSealed) {
-		groups[0], err = c.advanceGroup(ctx, 0, request)
+	err = callGroups(c.groups[1:], advance)
+	if err == nil && request.Phase == phaseSealed && c.haveReached(groups, c.groups[1:], phaseSealed) {
+		err = advance(0)
 	}
 	return groups, err
 }
 
-func (c *Cluster) haveReached(groups []*reprisev1.UpgradeStatus, phase reprisev1.UpgradePhase) bool {
-	return !slices.ContainsFunc(groups, func(status *reprisev1.UpgradeStatus) bool {
-		return status.GetPhase() != phase || status.GetAttempt() != c.attempt
+func (c *Cluster) haveReached(statuses groupStatuses, groups []int, phase reprisev1.UpgradePhase) bool {
+	return !slices.ContainsFunc(groups, func(group int) bool {
+		return statuses[group].GetPhase() != phase || statuses[group].GetAttempt() != c.attempt
 	})
 }
 
@@ -153,75 +164,41 @@ func (c *Cluster) drainAndSeal(ctx context.Context) error {
 	drainContext, cancel := context.WithTimeout(ctx, c.DrainTimeout)
 	defer cancel()
 	request := &reprisev1.AdvanceUpgradeRequest{Phase: phaseDraining, TimeoutMicros: drainLease.Microseconds()}
-	for unsettledWork := "a group has not answered"; ; contexttime.Sleep(drainContext, pollInterval) {
+	for unsettledWork, isClusterDraining := "a group has not answered", false; ; contexttime.Sleep(drainContext, pollInterval) {
 		groups, err := c.advanceGroups(drainContext, request)
 		switch {
 		case ctx.Err() == nil && drainContext.Err() != nil:
 			return reprisev1.NewError(rpc.Unavailable, "the cluster has not drained within %v: %s", c.DrainTimeout, unsettledWork)
 		case err != nil:
 			return err
-		case !c.haveReached(groups, phaseDraining):
+		case c.raiseGroupCount(groups), !c.haveReached(groups, c.groups, phaseDraining):
 			return errInterrupted
 		}
-		unsettledWork = describeUnsettledWork(groups)
-		if unsettledWork == "" && request.IsClusterDraining {
-			seal := &reprisev1.AdvanceUpgradeRequest{Phase: phaseSealed}
-			for _, status := range groups {
-				seal.Damage = append(seal.Damage, status.Damage)
-			}
-			_, err := c.advanceGroups(ctx, seal)
+		unsettledWork = groups.describeUnsettledWork()
+		if unsettledWork == "" && isClusterDraining {
+			_, err := c.advanceGroups(ctx, &reprisev1.AdvanceUpgradeRequest{Phase: phaseSealed})
 			return err
 		}
-		request.IsClusterDraining = true
-	}
-}
-
-// describeUnsettledWork returns "" if groups can be converted.
-func describeUnsettledWork(groups []*reprisev1.UpgradeStatus) string {
-	for group, status := range groups {
-		if status.UnsettledWork != "" {
-			return fmt.Sprintf("group %d has %s", group, status.UnsettledWork)
-		}
-		for receiver, sentCount := range status.SentChunks {
-			if groups[receiver].ReceivedChunks[group] != sentCount {
-				return fmt.Sprintf("group %d has undelivered messages for group %d", group, receiver)
-			}
-		}
-	}
-	return ""
-}
-
-func (c *Cluster) reportSealedGroups(groups []*reprisev1.UpgradeStatus) {
-	var transactionCount, quarantinedCount, readerCount uint64
-	for _, status := range groups {
-		transactionCount += status.OpenTransactionCount
-		quarantinedCount += status.Damage.GetQuarantinedKeyCount()
-		readerCount += status.Damage.GetReaderCount()
-	}
-	c.reportProgress("Converting the sealed states, with %d open transactions.", transactionCount)
-	if quarantinedCount+readerCount > 0 {
-		c.reportProgress("%d keys are quarantined, and %d transactions are held because they may have read a wrong value; "+
-			`see "Lost map values" in docs/upgrade.md.`, quarantinedCount, readerCount)
+		isClusterDraining = true // Until the first round had ended, a group could still begin work.
 	}
 }
 
 // waitUntilServing follows the commit.
 func (c *Cluster) waitUntilServing(ctx context.Context) error {
 	c.reportProgress("Waiting until every group serves.")
-	err := cmp.Or(routing.CallAllGroups(c.Router.GetShardMap(), func(group int) error {
+	err := callGroups(c.groups, func(group int) error {
 		for {
-			// No group has sealed attempt 0, so a bridge ignores the request.
-			status, err := c.advanceGroup(ctx, group, &reprisev1.AdvanceUpgradeRequest{Phase: phaseCommitted})
+			status, err := c.queryLeader(ctx, group)
 			if err != nil || status.ActiveFormatVersion >= formatversion.Latest {
 				return err
 			}
 			contexttime.Sleep(ctx, pollInterval)
 		}
-	})...)
+	})
 	ctx, cancel := context.WithTimeout(ctx, minorityTimeout)
 	defer cancel()
 	for err == nil && ctx.Err() == nil {
-		if nodes, _ := c.queryNodes(ctx); !nodes.containsStatus(isBridge) && nodes.countAnswers() >= c.runningCount {
+		if nodes, _ := c.queryNodes(ctx, c.groups); !nodes.containsStatus(isBridge) && nodes.countAnswers() >= c.runningCount {
 			break
 		}
 		contexttime.Sleep(ctx, pollInterval)
@@ -231,11 +208,12 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 
 // Abort returns every group to the bridge. It fails if the upgrade is committed.
 func (c *Cluster) Abort(ctx context.Context) error {
-	status, err := c.advanceGroup(ctx, 0, &reprisev1.AdvanceUpgradeRequest{Phase: phaseCommitted})
+	status, err := c.queryLeader(ctx, 0)
 	if err != nil || status.Attempt == 0 && !isCommitted(status) {
 		return err
 	}
 	c.attempt = status.Attempt
+	c.selectGroups(ctx)
 	return c.abortAttempt(ctx)
 }
 
@@ -246,8 +224,6 @@ func (c *Cluster) abortAttempt(ctx context.Context) error {
 		return err
 	case isCommitted(groups[0]):
 		return reprisev1.NewError(rpc.FailedPrecondition, "the upgrade is committed, so only a backup leads back")
-	case slices.ContainsFunc(groups, (*reprisev1.UpgradeStatus).GetIsHeld):
-		c.reportProgress("Aborted the upgrade. The cluster stays paused, because its data may be damaged.")
 	default:
 		c.reportProgress("Aborted the upgrade. The cluster serves format version %d.", groups[0].ActiveFormatVersion)
 	}

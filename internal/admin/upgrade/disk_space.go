@@ -20,15 +20,12 @@ func (c *Cluster) checkDiskSpace(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, minorityTimeout)
 	defer cancel()
 	var calls errgroup.Group
-	for group := range c.Router.GetGroupCount() {
-		for slot := range platform.GroupSize {
-			calls.Go(func() error {
-				id := platform.NodeID{Group: group, Slot: slot}
-				report, _ := routing.GetNodeClient(c.Router, id, reprisev1connect.NewMonitoringServiceClient).
-					GetNodeReport(ctx, &reprisev1.GetNodeReportRequest{})
-				return checkNodeDiskSpace(id, report.GetState())
-			})
-		}
+	for _, id := range listNodes(c.groups) {
+		calls.Go(func() error {
+			report, _ := routing.GetNodeClient(c.Router, id, reprisev1connect.NewMonitoringServiceClient).
+				GetNodeReport(ctx, &reprisev1.GetNodeReportRequest{})
+			return checkNodeDiskSpace(id, report.GetState())
+		})
 	}
 	return calls.Wait()
 }

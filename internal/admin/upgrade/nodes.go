@@ -24,8 +24,8 @@ const nodeTimeout = time.Second
 
 var errAborted = reprisev1.NewError(rpc.FailedPrecondition, "another command has aborted or replaced this upgrade")
 
-// nodeStatuses is indexed by group and slot. It has nil for a node that has not answered.
-type nodeStatuses [][platform.GroupSize]*reprisev1.UpgradeStatus
+// nodeStatuses has the slots of each group that is converted. It has nil for a node that has not answered.
+type nodeStatuses map[int]*[platform.GroupSize]*reprisev1.UpgradeStatus
 
 func isBridge(status *reprisev1.UpgradeStatus) bool {
 	return status != nil && status.MaxFormatVersion < formatversion.Latest
@@ -36,42 +36,33 @@ func isCommitted(status *reprisev1.UpgradeStatus) bool {
 		formatversion.GetConvertedVersion(status.GetCommit().GetConvertedHashes()...) >= formatversion.Latest
 }
 
-// getNodeID returns the node with index in the order of groups and slots.
-func getNodeID(index int) platform.NodeID {
-	return platform.NodeID{Group: index / platform.GroupSize, Slot: index % platform.GroupSize}
-}
-
-func newEarlierReleaseError(id platform.NodeID) error {
-	return reprisev1.NewError(rpc.FailedPrecondition, "node %v runs an earlier release; restart it with this one", id)
-}
-
-// removeOutdatedBridges removes the nodes that have missed an earlier upgrade, whose attempts are unrelated to this one.
-func (n nodeStatuses) removeOutdatedBridges() {
-	if !n.containsStatus(func(s *reprisev1.UpgradeStatus) bool {
-		return s.GetActiveFormatVersion() == buildinfo.Bridge5.FormatVersion
-	}) {
-		return
+// listNodes returns the nodes of groups, in the order of groups and slots.
+func listNodes(groups []int) (ids []platform.NodeID) {
+	for _, group := range groups {
+		for slot := range platform.GroupSize {
+			ids = append(ids, platform.NodeID{Group: group, Slot: slot})
+		}
 	}
-	for group := range n {
-		for slot, status := range n[group] {
-			if status.GetMaxFormatVersion() < buildinfo.Bridge5.FormatVersion {
-				n[group][slot] = nil
+	return ids
+}
+
+func (n nodeStatuses) countStatuses(matches func(*reprisev1.UpgradeStatus) bool) (count int) {
+	for _, statuses := range n {
+		for _, status := range statuses {
+			if status != nil && matches(status) {
+				count++
 			}
 		}
 	}
+	return count
 }
 
 func (n nodeStatuses) containsStatus(matches func(*reprisev1.UpgradeStatus) bool) bool {
-	return slices.ContainsFunc(n, func(group [platform.GroupSize]*reprisev1.UpgradeStatus) bool {
-		return slices.ContainsFunc(group[:], matches)
-	})
+	return n.countStatuses(matches) > 0
 }
 
-func (n nodeStatuses) countAnswers() (count int) {
-	for _, group := range n {
-		count += len(slices.DeleteFunc(group[:], func(status *reprisev1.UpgradeStatus) bool { return status == nil }))
-	}
-	return count
+func (n nodeStatuses) countAnswers() int {
+	return n.countStatuses(func(*reprisev1.UpgradeStatus) bool { return true })
 }
 
 func (n nodeStatuses) isCommitted() bool { return n.containsStatus(isCommitted) }
@@ -89,100 +80,65 @@ func (n nodeStatuses) findLatestAttempt() *reprisev1.UpgradeStatus {
 }
 
 // queryNodes fails for an answer that a repetition would not change.
-func (c *Cluster) queryNodes(ctx context.Context) (nodeStatuses, error) {
+func (c *Cluster) queryNodes(ctx context.Context, groups []int) (nodeStatuses, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	nodes := make(nodeStatuses, c.Router.GetGroupCount())
-	failures := make([]error, len(nodes)*platform.GroupSize)
-	hasGateway := c.Router.HasGateway()
+	nodes, ids := nodeStatuses{}, listNodes(groups)
+	for _, group := range groups {
+		nodes[group] = new([platform.GroupSize]*reprisev1.UpgradeStatus)
+	}
+	failures := make([]error, len(ids))
 	var calls sync.WaitGroup
-	for index := range failures {
+	for index, id := range ids {
 		calls.Go(func() {
-			id := getNodeID(index)
 			status, err := routing.GetNodeClient(c.Router, id, reprisev1connect.NewUpgradeServiceClient).
 				GetUpgradeStatus(ctx, &reprisev1.GetUpgradeStatusRequest{})
-			nodes[id.Group][id.Slot] = status
-			if hash := status.GetConvertedHash(); hash != 0 && formatversion.GetConvertedVersion(hash) < formatversion.Latest ||
-				status.GetMaxFormatVersion() == buildinfo.Bridge5.FormatVersion && !status.IsHistoryConverted {
-				// An earlier release has started the bridge, or the node runs the bridge's release without a successor.
-				failures[index] = newEarlierReleaseError(id)
-			}
-			switch connect.CodeOf(err) {
-			case connect.CodeUnimplemented, connect.CodeNotFound:
-				if !hasGateway { // A bridge gives the same answer to a call that it should relay.
-					failures[index] = newEarlierReleaseError(id)
-				}
-			case connect.CodeUnauthenticated, connect.CodePermissionDenied:
+			switch code := connect.CodeOf(err); {
+			case code == connect.CodeUnauthenticated, code == connect.CodePermissionDenied:
 				failures[index] = rpc.DecodeError(err)
+			case code == connect.CodeUnimplemented, code == connect.CodeNotFound, err == nil && status.MaxFormatVersion < formatversion.Previous:
+				failures[index] = reprisev1.NewError(rpc.FailedPrecondition, "node %v has a format version below %d; restart every node with this "+
+					"release, and run '%s cluster upgrade --to %[2]d' first; see docs/upgrade.md", id, formatversion.Previous, buildinfo.Bridge6.Name)
+			case isBridge(status) && !status.HasSuccessor:
+				failures[index] = reprisev1.NewError(rpc.FailedPrecondition, "node %v runs an earlier release; restart it with this one", id)
+			default:
+				nodes[id.Group][id.Slot] = status
 			}
 		})
 	}
 	calls.Wait()
-	nodes.removeOutdatedBridges()
 	return nodes, cmp.Or(failures...)
 }
 
-// waitUntilPrepared waits until the upgrade is committed, or the bridge has brought every group to its own format version.
+// waitUntilPrepared waits until the upgrade is committed, or a majority of every group runs the bridge.
 func (c *Cluster) waitUntilPrepared(ctx context.Context) (nodeStatuses, error) {
-	var reported string
-	for startTime := time.Now(); ; {
-		nodes, err := c.queryNodes(ctx)
-		if err != nil || nodes.isCommitted() {
+	for reportedGroup := -1; ; {
+		c.selectGroups(ctx)
+		nodes, err := c.queryNodes(ctx, c.groups)
+		if nodes.isCommitted() {
+			return nodes, nil
+		}
+		index := slices.IndexFunc(c.groups, func(group int) bool {
+			return nodeStatuses{group: nodes[group]}.countStatuses(func(s *reprisev1.UpgradeStatus) bool {
+				return s.ActiveFormatVersion == formatversion.Previous
+			}) < platform.Majority
+		})
+		if err != nil || index < 0 {
 			return nodes, err
 		}
-		awaited, err := nodes.describePreparation(time.Since(startTime) >= minorityTimeout)
-		if err != nil || awaited == "" {
-			return nodes, err
+		group := c.groups[index]
+		awaited := fmt.Sprintf("a majority of group %d on the bridge", group)
+		if !c.Router.GetShardMap().HasGroup(group) {
+			awaited += fmt.Sprintf(", or for 'reprise cluster retire %d'", group)
 		}
-		if c.Router.HasGateway() && nodes.countAnswers() == 0 { // That ends by itself if the other nodes were only starting.
-			awaited = "a connection to the addresses in the topology, because earlier format versions relay no calls"
-		}
-		if awaited != reported && ctx.Err() == nil {
-			reported = awaited
+		if group != reportedGroup && ctx.Err() == nil {
+			reportedGroup = group
 			c.reportProgress("Waiting for %s.", awaited)
 		}
 		if !contexttime.Sleep(ctx, 5*pollInterval) {
-			return nil, reprisev1.NewError(rpc.Unavailable, "the upgrade still waits for %s", cmp.Or(reported, awaited))
+			return nil, reprisev1.NewError(rpc.Unavailable, "the upgrade still waits for %s", awaited)
 		}
 	}
-}
-
-// describePreparation returns "" if an attempt can begin. With reportsFailures, the failure of a node is an error unless a
-// majority of its group is prepared.
-func (n nodeStatuses) describePreparation(reportsFailures bool) (awaited string, err error) {
-	for group, statuses := range n {
-		var failure error
-		preparedCount := 0
-		for slot, status := range statuses {
-			switch id := (platform.NodeID{Group: group, Slot: slot}); {
-			case len(status.GetEndpointsWithoutReadOnly()) > 0 && !reportsFailures:
-				awaited = "values of read_only" // The node may be reloading its topology.
-			case len(status.GetEndpointsWithoutReadOnly()) > 0:
-				return "", reprisev1.NewError(rpc.FailedPrecondition, "the topology of node %v has no value of read_only for the idempotent "+
-					"endpoints %q; set it to true if a request has no effect and to false otherwise, and send SIGHUP to every node",
-					id, status.EndpointsWithoutReadOnly)
-			case status.GetFailure() != "":
-				failure = reprisev1.NewError(rpc.FailedPrecondition, "node %v cannot be upgraded: %s", id, status.Failure)
-			case !isBridge(status) || status.ActiveFormatVersion != status.MaxFormatVersion:
-			case !status.IsHistoryConverted:
-				awaited = cmp.Or(awaited, "the conversion of the history")
-				fallthrough
-			default:
-				preparedCount++
-			}
-		}
-		if preparedCount >= platform.Majority {
-			continue
-		}
-		if failure != nil && reportsFailures {
-			return "", failure
-		}
-		awaited = cmp.Or(awaited, fmt.Sprintf("a majority of group %d at the bridge's format version", group))
-	}
-	if n.containsStatus((*reprisev1.UpgradeStatus).GetIsHeld) && !n.containsStatus((*reprisev1.UpgradeStatus).GetHasSuspectKeys) {
-		awaited = cmp.Or(awaited, "the check for damaged data")
-	}
-	return awaited, nil
 }
 
 // waitUntilConverted returns the hash that a majority of each group has converted. A node without it has to rebuild itself
@@ -190,21 +146,22 @@ func (n nodeStatuses) describePreparation(reportsFailures bool) (awaited string,
 func (c *Cluster) waitUntilConverted(ctx context.Context) ([]uint64, error) {
 	startTime, endTime := time.Now(), time.Time{}
 	for {
-		nodes, err := c.queryNodes(ctx)
+		nodes, err := c.queryNodes(ctx, c.groups)
 		if err != nil || nodes.isCommitted() {
 			return nil, err
 		}
 		if latest := nodes.findLatestAttempt(); latest.Attempt > c.attempt || latest.Attempt == c.attempt && latest.Phase == phaseServing {
 			return nil, errAborted
 		}
-		hashes := make([]uint64, len(nodes))
-		for group := range nodes {
+		hashes, awaitedGroup := make([]uint64, c.groupCount), -1
+		for _, group := range slices.Backward(c.groups) {
 			hashes[group], err = nodes.findConvertedHash(group, c.attempt)
 			if err != nil {
 				return nil, err
+			} else if hashes[group] == 0 {
+				awaitedGroup = group
 			}
 		}
-		awaitedGroup := slices.Index(hashes, 0)
 		if awaitedGroup < 0 && endTime.IsZero() {
 			endTime = time.Now().Add(max(minorityTimeout, time.Since(startTime)))
 		}

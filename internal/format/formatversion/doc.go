@@ -12,25 +12,30 @@
 //  3. The new release imports them, and derives counts, indexes, timers and locks (import.go). The result depends only on
 //     the rows, so replicas compare its hash.
 //
+// A release imports only the rows of the previous version. Earlier data passes through each bridge in turn.
+//
+// While a version is unreleased, its schema may change. Give each new durable field a field in export.proto, export and
+// import it, and derive it from the rows of the previous version in the importer. A field that is empty in every sealed
+// state needs only a line in TestRowsCoverEveryField. An import writes no history, so work that can end a transaction
+// gets a timer. Before the release, pin the fingerprint in fingerprint_test.go. After it, add its fixture to
+// tests/compatibility.
+//
 // To change a released version:
 //
-//  1. Make the last release of the present version a bridge, in buildinfo.Bridges. With REPRISE_FORMAT6_SUCCESSOR set, a
-//     node seals, exports and hands over (internal/node/successor.go), and reprise export-backup exports a backup. That
-//     fixes the rows of proto/reprise/export. Rename its command, and give it the export-archive of the previous bridge.
+//  1. Make its last release a bridge, in buildinfo.Bridges. With REPRISE_FORMAT7_SUCCESSOR set, a node seals, exports and
+//     hands over (internal/node/successor.go), and reprise export-backup exports a backup. That fixes the rows of
+//     proto/reprise/export. Rename its command, and give it the export-archive of the previous bridge. Let it report as
+//     an obstacle whatever the new release has no code for.
 //  2. Raise formatversion.Latest, the peer handshake's version, that of the identity file and the name of a converted
-//     snapshot, so that the two releases refuse each other's connections and data. Extend replica.isBridgeEntry.
-//  3. Give each new durable field a new field in export.proto, and export and import it. Derive it from earlier rows in
-//     the importer. An import writes no history, so work that can end a transaction gets a timer.
-//  4. Make the upgrade handle added and removed groups. No version before 6 can resize a cluster, so admin/upgrade
-//     expects a status from every group index, and no test seals a resized cluster.
-//  5. Before the release, pin the new fingerprint in fingerprint_test.go. After it, add its fixture to tests/compatibility.
+//     snapshot, so that the two releases refuse each other's connections and data.
+//  3. Delete the code that derives fields from the rows of the version before.
 //
-// Each bridge is a branch from its release, joined with git merge -s ours. The tests of the versions 2 to 4 are on the
-// first. To change a bridge, commit on top of its Commit, join again and update that field. Tests build the bridges and the
+// Each bridge is a branch from its release, joined with git merge -s ours. It has the tests of the code that only it still
+// has. To change a bridge, commit on top of its Commit, join again and update that field. Tests build the bridges and the
 // earlier releases, so they need a clone that is not shallow.
 //
 //   - TestRowsCoverEveryField, TestRandomStatesSurviveExportAndImport: An export and an import lose nothing.
-//   - internal/replica/importtest: Stored exports of every release open, and their transactions finish.
+//   - internal/replica/importtest: Stored exports of the previous release open, and their transactions finish.
 //   - tests/compatibility: The same for data directories, backups and archives of the real releases.
 //   - TestRollingUpgradeUnderLoad: Releases with equal versions upgrade node by node.
 package formatversion

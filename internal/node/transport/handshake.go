@@ -11,7 +11,7 @@ import (
 const (
 	protocolMagic = "RPRS"
 	// protocolVersion is lower in the releases of earlier format versions, which cannot share a cluster with this one.
-	protocolVersion = 5
+	protocolVersion = 6
 )
 
 // hello describes a connection from the point of view of the node that sends it.

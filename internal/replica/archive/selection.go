@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -172,8 +173,8 @@ func (s *Selection) findLossCause(scans []*timelineScan, target Target) error {
 			lateEndCause, hasAllRequests = scan.findLateEnd(target.StopTime)
 		}
 	}
-	if s.FormatVersion < formatversion.Latest { // No bridge lists orphans either.
-		s.LossCause = fmt.Sprintf("the cut has format version %d, whose archive cannot prove that it is complete", s.FormatVersion)
+	if s.FormatVersion < formatversion.Latest {
+		s.LossCause = fmt.Sprintf("the cut has format version %d, whose later requests and aborts only %s can read", s.FormatVersion, buildinfo.Bridge6.Name)
 	}
 	s.HasAllRequests, s.LossCause = s.LossCause == "" && hasAllRequests, cmp.Or(s.LossCause, lateEndCause)
 	if hasOrphans && s.LossCause == "" {
@@ -195,6 +196,8 @@ func (g *groupScan) selectObjects(point *Point, selection *Selection) error {
 		return newDamageError("the archive's directory %s has no intact snapshot up to %s", g.getName(snapshotDirectory), FormatTime(point.Time))
 	case snapshot.FormatVersion > formatversion.Latest:
 		return fmt.Errorf("the cut has format version %d; restore it with release %s", snapshot.FormatVersion, snapshot.Release)
+	case snapshot.FormatVersion < formatversion.Previous:
+		return fmt.Errorf("the cut: %w", formatversion.CheckRestorable(snapshot.FormatVersion))
 	}
 	lastSequence, err := g.searchSegments(g.firstSequence, g.lastSequence, func(h *Header) bool { return h.LastIndex >= point.Index })
 	if err != nil {

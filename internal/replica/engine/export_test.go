@@ -209,8 +209,9 @@ func TestRowsCoverEveryField(t *testing.T) {
 		exceptions  string
 	}{
 		{&enginepb.Root{}, &exportpb.Header{}, "backup_cut restoration upgrade output_hash first_awaited_mark next_timer_queue " +
-			"monotonic_timer_count overdue_transaction_count cancellation_count expired_message_bytes " +
-			"placement handover"}, // Like a restore, an export ends an unfinished resize.
+			"monotonic_timer_count overdue_transaction_count cancellation_count expired_message_bytes handover"},
+		// No move is undecided in a sealed cluster, and the next one begins with one shard.
+		{&enginepb.Placement{}, &exportpb.Placement{}, "move_number is_moving source batch_size next_shard consecutive_failure_count retry_time"},
 		// TestSealAwaitsEachPartOfAMove shows that progress and precopy are absent. The next resize repeats the rest.
 		{&enginepb.Handover{}, &exportpb.Header{}, "progress precopy move_number history_copy required_digests deployment_source stored_digests " +
 			"may_exceed_shares"}, // A sealed group has no request in flight.

@@ -85,6 +85,7 @@ func (s *State) importHeader(header *exportpb.Header) error {
 	if err := s.catalog.ImportHeader(header); err != nil {
 		return err
 	}
+	s.handover.ImportPlacement(header.Placement)
 	s.restoration.ImportRestorations(header.Restorations)
 	return s.checkShardMap(root.ShardMap)
 }

@@ -26,6 +26,8 @@ const (
 	Version4 Release = "28262a5a8eb7e50318f566c53d5591f9dfb57579"
 	// Version5 has format version 5.
 	Version5 Release = "6d1d674439e0f255194ba5d675f40f80453d6849"
+	// Version6 has format version 6.
+	Version6 Release = "bb8b64f47c849ea418a750e86bf9c89d9852280c"
 )
 
 // Build writes the executable of a main package to outputPath. packagePath is relative to the repository's root, such

@@ -39,28 +39,22 @@ func delayReport(id string, millis int64) func(*fixture) {
 
 const operatorError = "an operator has ended the wait for the reply"
 
-// loseReply ends the contract "forged", which has no fetch timeout then, with outcome_unknown and errorText. With
-// hasUpgrade, its deployment precedes an upgrade that ends before its start.
-func loseReply(hasUpgrade bool, errorText string) func(*fixture) {
+// loseReply ends the contract "forged", which has no fetch timeout then, with outcome_unknown and errorText.
+func loseReply(errorText string) func(*fixture) {
 	return func(f *fixture) {
-		if hasUpgrade {
-			f.addCommand(130, 140, record.RaiseVersion, "raise")
-		}
 		input := &f.getWrite("forged").Input
 		input.Behavior, input.FetchTimeoutMillis = schema.Unavailable, 0
 		f.changeOutcome("forged", func(o *record.Observation) { o.Code, o.Error = "outcome_unknown", errorText })
 	}
 }
 
-func TestOnlyAnEarlierSDKWaitsForTheOperatorDespiteItsInput(t *testing.T) {
-	for hasUpgrade, errorText := range map[bool]string{true: operatorError, false: "the connection was closed"} {
-		f := newFixture()
-		loseReply(hasUpgrade, errorText)(f)
-		var evaluation Evaluation
-		checkAborts(buildIndex(&f.History), &evaluation)
-		if evaluation.ViolationCount > 0 {
-			t.Errorf("hasUpgrade = %v: %v", hasUpgrade, evaluation.Examples)
-		}
+func TestLostReplyJustifiesAnAbortAfterAllowAbort(t *testing.T) {
+	f := newFixture()
+	loseReply("the connection was closed")(f)
+	var evaluation Evaluation
+	checkAborts(buildIndex(&f.History), &evaluation)
+	if evaluation.ViolationCount > 0 {
+		t.Errorf("the correct history fails: %v", evaluation.Examples)
 	}
 }
 
@@ -215,14 +209,11 @@ var defects = []defect{
 		input.ForbidsAbort, input.FetchTimeoutMillis = true, 0
 		f.changeOutcome("forged", setStatus(record.Aborted, "outcome_unknown"))
 	}},
-	{"aborts-justified", "unknown outcome of an earlier SDK without an operator", loseReply(true, "the connection was closed")},
-	{"aborts-justified", "operator despite AllowAbort", loseReply(false, operatorError)},
-	{"aborts-justified", "operator despite AllowAbort after a migration", func(f *fixture) {
-		loseReply(true, operatorError)(f)
-		f.addCommand(300, 310, record.Activate, "present")
-		f.addCommand(320, 330, record.Migrate, "present")
-		f.setDeployment("forged", "present")
+	{"aborts-justified", "unknown outcome without AllowAbort or an operator", func(f *fixture) {
+		loseReply("the connection was closed")(f)
+		f.getWrite("forged").Input.ForbidsAbort = true
 	}},
+	{"aborts-justified", "operator despite AllowAbort", loseReply(operatorError)},
 	{"aborts-justified", "innocent program", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "worker_crash")) }},
 	{"aborts-justified", "funds were sufficient", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "insufficient_funds")) }},
 	{"aborts-justified", "invalid signature without a timeout", func(f *fixture) { f.getWrite("forged").Input.FetchTimeoutMillis = 0 }},

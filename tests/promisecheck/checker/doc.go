@@ -57,7 +57,7 @@
 //     early.
 //   - aborts-justified: Each abort has its cause in the record. No deadline or fetch timeout fires more than 0.5 s early.
 //     An invalid signature ends a fetch only at its timeout. A lost reply waits for the operator or the fetch timeout if
-//     the contract has no AllowAbort, which after an upgrade includes each one on the previous release's executable.
+//     the contract has no AllowAbort.
 //   - time-accurate: tx.Now is right within 0.5 s, and nothing commits that resumed after its deadline.
 //   - cancellation-disabled: A contract that disabled cancellation before a request that the feed received is not
 //     cancelled. No cancellation is refused before the program can have disabled it, sent a request without AllowAbort, or

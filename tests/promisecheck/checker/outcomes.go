@@ -37,8 +37,8 @@ func (x *index) isAbortJustified(t *transaction) bool {
 		// A leader can also change without an injected fault, so the history cannot show more.
 		mayBeUnknown := input.Endpoint == schema.AtMostOnceFeed || t.hasRejectedRequest() || t.mayHaveFetchTimeout()
 		if strings.Contains(t.outcome.Error, "an operator") {
-			mayBeUnknown = mayBeUnknown && (input.ForbidsAbort || x.mayFetchWithEarlierSDK(t)) || input.Behavior.HasInvalidSignature()
-		} else if (input.ForbidsAbort || !precedesUpgrade && x.endsWithEarlierSDK(t)) && input.FetchTimeoutMillis == 0 {
+			mayBeUnknown = mayBeUnknown && input.ForbidsAbort || input.Behavior.HasInvalidSignature()
+		} else if input.ForbidsAbort && input.FetchTimeoutMillis == 0 {
 			return false // The request has to wait for the operator.
 		}
 		return mayBeUnknown && len(t.getFetches(schema.ConfirmFeed)) == 0
@@ -58,22 +58,6 @@ func (x *index) isAbortJustified(t *transaction) bool {
 	default:
 		return t.getCode() != "" && t.getCode() == input.ExpectedCode
 	}
-}
-
-// endsWithEarlierSDK reports whether t ended on the deployment from before an upgrade. That executable cannot call
-// AllowAbort, so the present release leaves its lost replies to the operator.
-func (x *index) endsWithEarlierSDK(t *transaction) bool {
-	activations := x.getCommands(record.Activate)
-	return x.upgraded > 0 && len(activations) > 0 && t.final != nil && t.final.Audit != nil &&
-		t.final.Audit.Deployment == activations[0].Subject
-}
-
-// mayFetchWithEarlierSDK reports whether t can have sent its request on the deployment from before an upgrade: it ended
-// there, or it can have started there and resumed before the end of the first migration.
-func (x *index) mayFetchWithEarlierSDK(t *transaction) bool {
-	activations, migrations := x.getCommands(record.Activate), x.getCommands(record.Migrate)
-	return x.endsWithEarlierSDK(t) || x.upgraded > 0 && len(activations) > 1 && len(migrations) > 0 &&
-		t.starts.getEarliestEffect() <= activations[1].Ended && t.getEarliestResumption() <= migrations[0].Ended
 }
 
 // mayLackFunds reports whether the payer's final balance is too low for every transaction of the run to
@@ -163,7 +147,7 @@ func checkDisabledCancellations(x *index, e *Evaluation) {
 
 // mayRefuseCancellation reports whether t can refuse a cancellation while it is open.
 func (x *index) mayRefuseCancellation(t *transaction) bool {
-	return t.start.Input.DisablesCancellation || t.start.Input.ForbidsAbort || x.mayFetchWithEarlierSDK(t)
+	return t.start.Input.DisablesCancellation || t.start.Input.ForbidsAbort
 }
 
 // checkAbortsAfterRequests requires that an abort lists each request that the feed may have processed, and that a
@@ -179,7 +163,7 @@ func checkAbortsAfterRequests(x *index, e *Evaluation) {
 			}
 			e.require(slices.Contains(t.outcome.SentKeys, fetch.IdempotencyKey),
 				"%s aborted with %s, and does not list its request %s", t.id, t.getCode(), fetch.IdempotencyKey)
-			if (t.start.Input.ForbidsAbort || x.endsWithEarlierSDK(t)) && t.getCode() == "cancelled" {
+			if t.start.Input.ForbidsAbort && t.getCode() == "cancelled" {
 				e.addViolation("%s was cancelled after its request at %v, although it allows no abort", t.id, fetch.Received)
 			}
 		}

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/feed"
@@ -39,10 +38,9 @@ type Cluster struct {
 	// TopologyPath is the operator's topology file. Each node has its own, which no replacement of another node changes.
 	TopologyPath string
 
-	options          Options
-	addresses        []Addresses
-	keyIndexes       []int
-	declaresReadOnly bool
+	options    Options
+	addresses  []Addresses
+	keyIndexes []int
 	// settings are further lines of the topology's [settings].
 	settings string
 }
@@ -98,9 +96,6 @@ func (c *Cluster) newNode(id record.Node, binary string) (*Node, error) {
 
 func (c *Cluster) writeTopology(path string, addresses []Addresses) error {
 	topology := FormatTopology(c.options.ID, addresses, c.options.FeedAddress, c.keyIndexes...) + c.settings
-	if c.declaresReadOnly {
-		topology = strings.ReplaceAll(topology, "idempotent = true\n", "idempotent = true\nread_only = false\n")
-	}
 	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(topology), 0o644))
 }
 
@@ -113,12 +108,6 @@ func (c *Cluster) ReloadEndpoints(keyIndexes ...int) error {
 // ReloadSettings replaces the lines that an earlier call added to every node's [settings]. It does not wait for the nodes.
 func (c *Cluster) ReloadSettings(settings string) error {
 	c.settings = settings
-	return c.reloadTopologies()
-}
-
-// ReloadReadOnly adds or removes the field read_only, which an upgrade requires and earlier releases refuse. It does not wait for the nodes.
-func (c *Cluster) ReloadReadOnly(isDeclared bool) error {
-	c.declaresReadOnly = isDeclared
 	return c.reloadTopologies()
 }
 
