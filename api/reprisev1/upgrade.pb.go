@@ -251,6 +251,10 @@ type UpgradeStatus struct {
 	// Only from AdvanceUpgrade: the work that keeps a draining group from being sealed, and its damage.
 	UnsettledWork string  `protobuf:"bytes,16,opt,name=unsettled_work,json=unsettledWork,proto3" json:"unsettled_work,omitempty"`
 	Damage        *Damage `protobuf:"bytes,17,opt,name=damage,proto3" json:"damage,omitempty"`
+	// Only from AdvanceUpgrade in a serving group: what keeps its state from being converted, each with its remedy.
+	Obstacles []string `protobuf:"bytes,18,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	// The groups that a resize has removed. Their streams have ended.
+	RemovedGroups []uint32 `protobuf:"varint,19,rep,packed,name=removed_groups,json=removedGroups,proto3" json:"removed_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +397,20 @@ func (x *UpgradeStatus) GetUnsettledWork() string {
 func (x *UpgradeStatus) GetDamage() *Damage {
 	if x != nil {
 		return x.Damage
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetObstacles() []string {
+	if x != nil {
+		return x.Obstacles
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetRemovedGroups() []uint32 {
+	if x != nil {
+		return x.RemovedGroups
 	}
 	return nil
 }
@@ -709,7 +727,7 @@ const file_reprise_v1_upgrade_proto_rawDesc = "" +
 	"\x12min_format_version\x18\x02 \x01(\rR\x10minFormatVersion\x12,\n" +
 	"\x12max_format_version\x18\x03 \x01(\rR\x10maxFormatVersion\x122\n" +
 	"\x15active_format_version\x18\x04 \x01(\rR\x13activeFormatVersion\"\x19\n" +
-	"\x17GetUpgradeStatusRequest\"\xb6\x05\n" +
+	"\x17GetUpgradeStatusRequest\"\xfb\x05\n" +
 	"\rUpgradeStatus\x12,\n" +
 	"\x12max_format_version\x18\x01 \x01(\rR\x10maxFormatVersion\x122\n" +
 	"\x15active_format_version\x18\x02 \x01(\rR\x13activeFormatVersion\x12.\n" +
@@ -728,7 +746,9 @@ const file_reprise_v1_upgrade_proto_rawDesc = "" +
 	"\afailure\x18\x0e \x01(\tR\afailure\x121\n" +
 	"\x06commit\x18\x0f \x01(\v2\x19.reprise.v1.UpgradeCommitR\x06commit\x12%\n" +
 	"\x0eunsettled_work\x18\x10 \x01(\tR\runsettledWork\x12*\n" +
-	"\x06damage\x18\x11 \x01(\v2\x12.reprise.v1.DamageR\x06damage\"s\n" +
+	"\x06damage\x18\x11 \x01(\v2\x12.reprise.v1.DamageR\x06damage\x12\x1c\n" +
+	"\tobstacles\x18\x12 \x03(\tR\tobstacles\x12%\n" +
+	"\x0eremoved_groups\x18\x13 \x03(\rR\rremovedGroups\"s\n" +
 	"\rUpgradeCommit\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12)\n" +
 	"\x10converted_hashes\x18\x02 \x03(\x04R\x0fconvertedHashes\x12\x1d\n" +

@@ -199,7 +199,8 @@ func (n *node) describeUpgrade(own replica.UpgradeStatus) *reprisev1.UpgradeStat
 	status := &reprisev1.UpgradeStatus{
 		MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: n.getActiveFormatVersion(), IsHistoryConverted: true,
 		Phase: reprisev1.UpgradePhase(own.Change.GetPhase()), Attempt: own.Change.GetAttempt(), Commit: cmp.Or(n.upgrade.commit.Load(), n.upgradeCommit),
-		OpenTransactionCount: uint64(own.OpenTransactionCount), UnsettledWork: own.UnsettledWork,
+		OpenTransactionCount: uint64(own.OpenTransactionCount), UnsettledWork: own.UnsettledWork, Obstacles: own.Obstacles,
+		RemovedGroups: own.RemovedGroups,
 	}
 	for _, stream := range own.Streams {
 		status.SentChunks, status.ReceivedChunks = append(status.SentChunks, stream.LastSent), append(status.ReceivedChunks, stream.LastReceived)

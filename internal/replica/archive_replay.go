@@ -26,6 +26,12 @@ func NewLogReplay(checkpoint *LoadedCheckpoint) *LogReplay { return &LogReplay{c
 // GetState returns the state after the last entry.
 func (r *LogReplay) GetState() *engine.State { return r.checkpoint.machine.state }
 
+// GetCheckpoint ends the replay. The export of the result begins its history with historyBlocks.
+func (r *LogReplay) GetCheckpoint(historyBlocks [][]byte) *LoadedCheckpoint {
+	r.checkpoint.historyBlocks = historyBlocks
+	return r.checkpoint
+}
+
 // ApplyEntry compares the state with the hashes in the log, as Replica.Apply does. The result is nil for an entry without
 // commands, and is valid until the next call.
 func (r *LogReplay) ApplyEntry(index uint64, data []byte) (*enginepb.Entry, *engine.Result, error) {

@@ -32,9 +32,11 @@ type UpgradeStatus struct {
 	// IsElected is set if the replica accepts AdvanceUpgrade, and IsCaughtUp if it has applied what it knows as committed.
 	IsElected, HasLeader, IsCaughtUp bool
 	Streams                          []StreamPosition
+	RemovedGroups                    []uint32
 	OpenTransactionCount             int
-	// UnsettledWork is set only by AdvanceUpgrade.
+	// UnsettledWork and Obstacles are set only by AdvanceUpgrade.
 	UnsettledWork string
+	Obstacles     []string
 }
 
 // GetUpgradeStatus returns the progress of the upgrade to the next format version.
@@ -45,6 +47,7 @@ func (r *Replica) GetUpgradeStatus() UpgradeStatus {
 		return status
 	}
 	status.Change, status.OpenTransactionCount = state.GetUpgrade().GetChange(), state.GetUsage().OpenTransactionCount
+	status.RemovedGroups = state.GetShardMap().ListRemovedGroups()
 	for group := range state.GetStreamCount() {
 		stream := state.GetStream(group)
 		status.Streams = append(status.Streams, StreamPosition{stream.LastSent, stream.LastAcknowledged, stream.LastReceived})
@@ -60,6 +63,9 @@ func (r *Replica) AdvanceUpgrade(change *enginepb.PhaseChange, done func(Upgrade
 			return
 		}
 		status := r.GetUpgradeStatus()
+		if status.Change.GetPhase() == engine.PhaseServing {
+			status.Obstacles = r.machine.state.ListUpgradeObstacles()
+		}
 		if result.HasRequestsInFlight {
 			status.UnsettledWork = "requests in flight"
 		} else if status.Change.GetPhase() == engine.PhaseDraining {
@@ -143,6 +149,9 @@ func (r *Replica) ExportSealed(attempt uint64, add func(*exportpb.Batch) error, 
 	finishPart := joinCompletions(2, func(err error) {
 		if err == nil && (r.isStopped || r.machine.state != machine.state || !r.isSealed() || machine.state.GetUpgrade().Change.Attempt != attempt) {
 			err = fmt.Errorf("the state is no longer sealed in attempt %d", attempt)
+		}
+		if err == nil {
+			err = machine.state.CheckConvertible()
 		}
 		if err == nil {
 			err = machine.state.Export(machine.data.ScanWritten, add)

@@ -30,7 +30,8 @@ func loadFile(path string, validate func(*Topology) error) (*Topology, error) {
 		return nil, fmt.Errorf("read topology: %w", err)
 	}
 	topology := &Topology{}
-	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(topology); err != nil {
+	// The release that runs the bridge has checked the names of the fields, of which it may know more.
+	if err := toml.NewDecoder(bytes.NewReader(document)).Decode(topology); err != nil {
 		return nil, describeDecodeError(path, err)
 	}
 	if err := validate(topology); err != nil {

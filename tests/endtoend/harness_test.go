@@ -31,6 +31,8 @@ func TestMain(m *testing.M) {
 	status := 1
 	if output, err := exec.Command("go", "build", "-o", binaryDirectory+"/", "../../cmd/...", "./testdata/program").CombinedOutput(); err != nil {
 		fmt.Printf("go build: %v\n%s", err, output)
+	} else if err := os.Rename(binaryDirectory+"/reprise-format6", binaryDirectory+"/reprise"); err != nil {
+		fmt.Println(err)
 	} else {
 		status = m.Run()
 	}

@@ -26,7 +26,7 @@ const (
 var (
 	buildOrderingProgram      = newSharedBuild("ordering", "./testdata/ordering", "")
 	buildLaterOrderingProgram = newSharedBuild("ordering-usd", "./testdata/ordering", "-X main.currencies=EUR,USD")
-	buildBackdatedNode        = newSharedBuild("reprise-backdated", "../../cmd/reprise", backdatingFlag)
+	buildBackdatedNode        = newSharedBuild("reprise-backdated", "../../cmd/reprise-format6", backdatingFlag)
 )
 
 // newSharedBuild returns a function that builds a package on its first call, and returns the executable's path.

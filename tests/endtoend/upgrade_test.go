@@ -97,7 +97,7 @@ func buildNextRelease(t *testing.T) string {
 	const module = "github.com/gendry-freight/reprise"
 	path := filepath.Join(t.TempDir(), "reprise")
 	flags := "-ldflags=-s -X " + module + "/internal/format/buildinfo.releaseVersion=next"
-	output, err := exec.CommandContext(t.Context(), "go", "build", flags, "-o", path, module+"/cmd/reprise").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", flags, "-o", path, module+"/cmd/reprise-format6").CombinedOutput()
 	if err != nil {
 		t.Fatalf("building the next release: %v\n%s", err, output)
 	}

@@ -13,7 +13,9 @@ type ValueScanner func(visit func(address, stored []byte)) error
 
 // Export passes the rows of a sealed state to add. It fails if the cluster was not settled.
 func (s *State) Export(scanValues ValueScanner, add func(*exportpb.Batch) error) error {
-	return s.exportShards(s.exportHeader(), nil, scanValues, add)
+	header := s.exportHeader()
+	header.Placement = s.handover.ExportPlacement()
+	return s.exportShards(header, nil, scanValues, add)
 }
 
 // exportShards is Export for the rows of shards, unless that is nil. scanValues must visit their values. It reads no record

@@ -196,8 +196,10 @@ type Header struct {
 	// As in reprise.engine.v1.Root.
 	MapFields       []*programpb.MapSchema `protobuf:"bytes,100,rep,name=map_fields,json=mapFields,proto3" json:"map_fields,omitempty"`
 	PastActivations []*Activation          `protobuf:"bytes,101,rep,name=past_activations,json=pastActivations,proto3" json:"past_activations,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only in group 0.
+	Placement     *Placement `protobuf:"bytes,150,opt,name=placement,proto3" json:"placement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -384,6 +386,114 @@ func (x *Header) GetPastActivations() []*Activation {
 	return nil
 }
 
+func (x *Header) GetPlacement() *Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+// Placement has the fields of the same names in reprise.engine.v1.Placement.
+type Placement struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Target           *ShardMap              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	TargetGroupCount uint32                 `protobuf:"varint,2,opt,name=target_group_count,json=targetGroupCount,proto3" json:"target_group_count,omitempty"`
+	IsPaused         bool                   `protobuf:"varint,3,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	StartTime        int64                  `protobuf:"varint,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	MovedShardCount  uint32                 `protobuf:"varint,5,opt,name=moved_shard_count,json=movedShardCount,proto3" json:"moved_shard_count,omitempty"`
+	AbortedMoveCount uint32                 `protobuf:"varint,6,opt,name=aborted_move_count,json=abortedMoveCount,proto3" json:"aborted_move_count,omitempty"`
+	LongestPause     int64                  `protobuf:"varint,7,opt,name=longest_pause,json=longestPause,proto3" json:"longest_pause,omitempty"`
+	LastFailure      string                 `protobuf:"bytes,8,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_reprise_export_v1_export_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_export_v1_export_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Placement) GetTarget() *ShardMap {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *Placement) GetTargetGroupCount() uint32 {
+	if x != nil {
+		return x.TargetGroupCount
+	}
+	return 0
+}
+
+func (x *Placement) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
+}
+
+func (x *Placement) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *Placement) GetMovedShardCount() uint32 {
+	if x != nil {
+		return x.MovedShardCount
+	}
+	return 0
+}
+
+func (x *Placement) GetAbortedMoveCount() uint32 {
+	if x != nil {
+		return x.AbortedMoveCount
+	}
+	return 0
+}
+
+func (x *Placement) GetLongestPause() int64 {
+	if x != nil {
+		return x.LongestPause
+	}
+	return 0
+}
+
+func (x *Placement) GetLastFailure() string {
+	if x != nil {
+		return x.LastFailure
+	}
+	return ""
+}
+
 // Stream counts the chunks to and from one group.
 type Stream struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -395,7 +505,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[2]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +517,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[2]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +530,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{2}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stream) GetLastSent() uint64 {
@@ -460,7 +570,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[3]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +582,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[3]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +595,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{3}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Deployment) GetNumber() uint32 {
@@ -583,7 +693,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[4]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +705,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[4]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +718,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{4}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Exclusion) GetSlot() uint32 {
@@ -644,7 +754,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[5]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +766,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[5]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +779,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{5}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardMap) GetEpoch() uint64 {
@@ -708,7 +818,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[6]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +830,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[6]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +843,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{6}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Configuration) GetEndpoints() []*Endpoint {
@@ -800,7 +910,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[7]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +922,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[7]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +935,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{7}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Endpoint) GetName() string {
@@ -949,7 +1059,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[8]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1071,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[8]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1084,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{8}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Restoration) GetBackupId() string {
@@ -1087,7 +1197,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[9]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1209,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[9]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1222,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{9}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Value) GetAddress() []byte {
@@ -1149,7 +1259,7 @@ type QuarantinedKey struct {
 
 func (x *QuarantinedKey) Reset() {
 	*x = QuarantinedKey{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[10]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1271,7 @@ func (x *QuarantinedKey) String() string {
 func (*QuarantinedKey) ProtoMessage() {}
 
 func (x *QuarantinedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[10]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1284,7 @@ func (x *QuarantinedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinedKey.ProtoReflect.Descriptor instead.
 func (*QuarantinedKey) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{10}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QuarantinedKey) GetAddress() []byte {
@@ -1230,7 +1340,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[11]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1352,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[11]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1365,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{11}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Message) GetSequence() uint64 {
@@ -1422,7 +1532,7 @@ type Attribute struct {
 
 func (x *Attribute) Reset() {
 	*x = Attribute{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[12]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1544,7 @@ func (x *Attribute) String() string {
 func (*Attribute) ProtoMessage() {}
 
 func (x *Attribute) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[12]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1557,7 @@ func (x *Attribute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attribute.ProtoReflect.Descriptor instead.
 func (*Attribute) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{12}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Attribute) GetName() string {
@@ -1546,7 +1656,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[13]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1668,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[13]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1681,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{13}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Transaction) GetNumber() uint64 {
@@ -1955,7 +2065,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[14]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2077,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[14]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2090,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{14}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cancellation) GetStartTime() int64 {
@@ -2053,7 +2163,7 @@ type AwaitedOperation struct {
 
 func (x *AwaitedOperation) Reset() {
 	*x = AwaitedOperation{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[15]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2175,7 @@ func (x *AwaitedOperation) String() string {
 func (*AwaitedOperation) ProtoMessage() {}
 
 func (x *AwaitedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[15]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2188,7 @@ func (x *AwaitedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedOperation.ProtoReflect.Descriptor instead.
 func (*AwaitedOperation) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{15}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AwaitedOperation) GetId() uint32 {
@@ -2135,7 +2245,7 @@ type GroupCut struct {
 
 func (x *GroupCut) Reset() {
 	*x = GroupCut{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[16]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2257,7 @@ func (x *GroupCut) String() string {
 func (*GroupCut) ProtoMessage() {}
 
 func (x *GroupCut) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[16]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2270,7 @@ func (x *GroupCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCut.ProtoReflect.Descriptor instead.
 func (*GroupCut) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{16}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupCut) GetGroup() uint32 {
@@ -2225,7 +2335,7 @@ type PendingOperation struct {
 
 func (x *PendingOperation) Reset() {
 	*x = PendingOperation{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[17]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2347,7 @@ func (x *PendingOperation) String() string {
 func (*PendingOperation) ProtoMessage() {}
 
 func (x *PendingOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[17]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2360,7 @@ func (x *PendingOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingOperation.ProtoReflect.Descriptor instead.
 func (*PendingOperation) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{17}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PendingOperation) GetId() uint32 {
@@ -2389,7 +2499,7 @@ type FetchState struct {
 
 func (x *FetchState) Reset() {
 	*x = FetchState{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[18]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2511,7 @@ func (x *FetchState) String() string {
 func (*FetchState) ProtoMessage() {}
 
 func (x *FetchState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[18]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2524,7 @@ func (x *FetchState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchState.ProtoReflect.Descriptor instead.
 func (*FetchState) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{18}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchState) GetFirstSendTime() int64 {
@@ -2514,7 +2624,7 @@ type UnverifiedReply struct {
 
 func (x *UnverifiedReply) Reset() {
 	*x = UnverifiedReply{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[19]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2636,7 @@ func (x *UnverifiedReply) String() string {
 func (*UnverifiedReply) ProtoMessage() {}
 
 func (x *UnverifiedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[19]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2649,7 @@ func (x *UnverifiedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnverifiedReply.ProtoReflect.Descriptor instead.
 func (*UnverifiedReply) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{19}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UnverifiedReply) GetHttpStatus() uint32 {
@@ -2590,7 +2700,7 @@ type StoppedTimer struct {
 
 func (x *StoppedTimer) Reset() {
 	*x = StoppedTimer{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[20]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2712,7 @@ func (x *StoppedTimer) String() string {
 func (*StoppedTimer) ProtoMessage() {}
 
 func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[20]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2725,7 @@ func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedTimer.ProtoReflect.Descriptor instead.
 func (*StoppedTimer) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{20}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoppedTimer) GetOperation() uint32 {
@@ -2657,7 +2767,7 @@ type UnconfirmedReceipt struct {
 
 func (x *UnconfirmedReceipt) Reset() {
 	*x = UnconfirmedReceipt{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[21]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2779,7 @@ func (x *UnconfirmedReceipt) String() string {
 func (*UnconfirmedReceipt) ProtoMessage() {}
 
 func (x *UnconfirmedReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[21]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2792,7 @@ func (x *UnconfirmedReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedReceipt.ProtoReflect.Descriptor instead.
 func (*UnconfirmedReceipt) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{21}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnconfirmedReceipt) GetOperation() uint32 {
@@ -2713,7 +2823,7 @@ type Participation struct {
 
 func (x *Participation) Reset() {
 	*x = Participation{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[22]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2835,7 @@ func (x *Participation) String() string {
 func (*Participation) ProtoMessage() {}
 
 func (x *Participation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[22]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2848,7 @@ func (x *Participation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participation.ProtoReflect.Descriptor instead.
 func (*Participation) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{22}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Participation) GetNumber() uint64 {
@@ -2805,7 +2915,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[23]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2927,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[23]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2940,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{23}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Hold) GetOperation() uint32 {
@@ -2959,7 +3069,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[24]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3081,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[24]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3094,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{24}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Subscription) GetAddress() []byte {
@@ -3027,7 +3137,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[25]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3149,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[25]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3162,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{25}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Subscriber) GetAddress() []byte {
@@ -3096,7 +3206,7 @@ type ScheduledStart struct {
 
 func (x *ScheduledStart) Reset() {
 	*x = ScheduledStart{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[26]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3218,7 @@ func (x *ScheduledStart) String() string {
 func (*ScheduledStart) ProtoMessage() {}
 
 func (x *ScheduledStart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[26]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3231,7 @@ func (x *ScheduledStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduledStart.ProtoReflect.Descriptor instead.
 func (*ScheduledStart) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{26}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ScheduledStart) GetSequence() uint64 {
@@ -3193,7 +3303,7 @@ type TopicWait struct {
 
 func (x *TopicWait) Reset() {
 	*x = TopicWait{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[27]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3315,7 @@ func (x *TopicWait) String() string {
 func (*TopicWait) ProtoMessage() {}
 
 func (x *TopicWait) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[27]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3328,7 @@ func (x *TopicWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicWait.ProtoReflect.Descriptor instead.
 func (*TopicWait) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{27}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TopicWait) GetOwner() uint32 {
@@ -3264,7 +3374,7 @@ type RestoreItem struct {
 
 func (x *RestoreItem) Reset() {
 	*x = RestoreItem{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[28]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3386,7 @@ func (x *RestoreItem) String() string {
 func (*RestoreItem) ProtoMessage() {}
 
 func (x *RestoreItem) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[28]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3399,7 @@ func (x *RestoreItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreItem.ProtoReflect.Descriptor instead.
 func (*RestoreItem) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{28}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RestoreItem) GetKind() uint32 {
@@ -3332,7 +3442,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3454,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3467,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{29}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Activation) GetSequence() uint64 {
@@ -3399,7 +3509,7 @@ type HeldEndpoint struct {
 
 func (x *HeldEndpoint) Reset() {
 	*x = HeldEndpoint{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[30]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3521,7 @@ func (x *HeldEndpoint) String() string {
 func (*HeldEndpoint) ProtoMessage() {}
 
 func (x *HeldEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[30]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3534,7 @@ func (x *HeldEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldEndpoint.ProtoReflect.Descriptor instead.
 func (*HeldEndpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{30}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HeldEndpoint) GetName() string {
@@ -3460,7 +3570,7 @@ type RequestHold struct {
 
 func (x *RequestHold) Reset() {
 	*x = RequestHold{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[31]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3582,7 @@ func (x *RequestHold) String() string {
 func (*RequestHold) ProtoMessage() {}
 
 func (x *RequestHold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[31]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3595,7 @@ func (x *RequestHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestHold.ProtoReflect.Descriptor instead.
 func (*RequestHold) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{31}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RequestHold) GetHttpStatus() uint32 {
@@ -3529,7 +3639,7 @@ type QuarantinedRequest struct {
 
 func (x *QuarantinedRequest) Reset() {
 	*x = QuarantinedRequest{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[32]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3651,7 @@ func (x *QuarantinedRequest) String() string {
 func (*QuarantinedRequest) ProtoMessage() {}
 
 func (x *QuarantinedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[32]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3664,7 @@ func (x *QuarantinedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinedRequest.ProtoReflect.Descriptor instead.
 func (*QuarantinedRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{32}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QuarantinedRequest) GetOperation() uint32 {
@@ -3609,7 +3719,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x10scheduled_starts\x18\t \x03(\v2!.reprise.export.v1.ScheduledStartR\x0fscheduledStarts\x12%\n" +
 	"\x0ehistory_blocks\x18\n" +
 	" \x03(\fR\rhistoryBlocks\x12C\n" +
-	"\rrestore_items\x18d \x03(\v2\x1e.reprise.export.v1.RestoreItemR\frestoreItems\"\xa3\b\n" +
+	"\rrestore_items\x18d \x03(\v2\x1e.reprise.export.v1.RestoreItemR\frestoreItems\"\xe0\b\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -3635,7 +3745,18 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\frestorations\x18\x14 \x03(\v2\x1e.reprise.export.v1.RestorationR\frestorations\x12<\n" +
 	"\n" +
 	"map_fields\x18d \x03(\v2\x1d.reprise.program.v1.MapSchemaR\tmapFields\x12H\n" +
-	"\x10past_activations\x18e \x03(\v2\x1d.reprise.export.v1.ActivationR\x0fpastActivations\"J\n" +
+	"\x10past_activations\x18e \x03(\v2\x1d.reprise.export.v1.ActivationR\x0fpastActivations\x12;\n" +
+	"\tplacement\x18\x96\x01 \x01(\v2\x1c.reprise.export.v1.PlacementR\tplacement\"\xcc\x02\n" +
+	"\tPlacement\x123\n" +
+	"\x06target\x18\x01 \x01(\v2\x1b.reprise.export.v1.ShardMapR\x06target\x12,\n" +
+	"\x12target_group_count\x18\x02 \x01(\rR\x10targetGroupCount\x12\x1b\n" +
+	"\tis_paused\x18\x03 \x01(\bR\bisPaused\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x04 \x01(\x03R\tstartTime\x12*\n" +
+	"\x11moved_shard_count\x18\x05 \x01(\rR\x0fmovedShardCount\x12,\n" +
+	"\x12aborted_move_count\x18\x06 \x01(\rR\x10abortedMoveCount\x12#\n" +
+	"\rlongest_pause\x18\a \x01(\x03R\flongestPause\x12!\n" +
+	"\flast_failure\x18\b \x01(\tR\vlastFailure\"J\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12#\n" +
 	"\rlast_received\x18\x02 \x01(\x04R\flastReceived\"\xb4\x03\n" +
@@ -3985,91 +4106,94 @@ func file_reprise_export_v1_export_proto_rawDescGZIP() []byte {
 	return file_reprise_export_v1_export_proto_rawDescData
 }
 
-var file_reprise_export_v1_export_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_reprise_export_v1_export_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_reprise_export_v1_export_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: reprise.export.v1.Batch
 	(*Header)(nil),                // 1: reprise.export.v1.Header
-	(*Stream)(nil),                // 2: reprise.export.v1.Stream
-	(*Deployment)(nil),            // 3: reprise.export.v1.Deployment
-	(*Exclusion)(nil),             // 4: reprise.export.v1.Exclusion
-	(*ShardMap)(nil),              // 5: reprise.export.v1.ShardMap
-	(*Configuration)(nil),         // 6: reprise.export.v1.Configuration
-	(*Endpoint)(nil),              // 7: reprise.export.v1.Endpoint
-	(*Restoration)(nil),           // 8: reprise.export.v1.Restoration
-	(*Value)(nil),                 // 9: reprise.export.v1.Value
-	(*QuarantinedKey)(nil),        // 10: reprise.export.v1.QuarantinedKey
-	(*Message)(nil),               // 11: reprise.export.v1.Message
-	(*Attribute)(nil),             // 12: reprise.export.v1.Attribute
-	(*Transaction)(nil),           // 13: reprise.export.v1.Transaction
-	(*Cancellation)(nil),          // 14: reprise.export.v1.Cancellation
-	(*AwaitedOperation)(nil),      // 15: reprise.export.v1.AwaitedOperation
-	(*GroupCut)(nil),              // 16: reprise.export.v1.GroupCut
-	(*PendingOperation)(nil),      // 17: reprise.export.v1.PendingOperation
-	(*FetchState)(nil),            // 18: reprise.export.v1.FetchState
-	(*UnverifiedReply)(nil),       // 19: reprise.export.v1.UnverifiedReply
-	(*StoppedTimer)(nil),          // 20: reprise.export.v1.StoppedTimer
-	(*UnconfirmedReceipt)(nil),    // 21: reprise.export.v1.UnconfirmedReceipt
-	(*Participation)(nil),         // 22: reprise.export.v1.Participation
-	(*Hold)(nil),                  // 23: reprise.export.v1.Hold
-	(*Subscription)(nil),          // 24: reprise.export.v1.Subscription
-	(*Subscriber)(nil),            // 25: reprise.export.v1.Subscriber
-	(*ScheduledStart)(nil),        // 26: reprise.export.v1.ScheduledStart
-	(*TopicWait)(nil),             // 27: reprise.export.v1.TopicWait
-	(*RestoreItem)(nil),           // 28: reprise.export.v1.RestoreItem
-	(*Activation)(nil),            // 29: reprise.export.v1.Activation
-	(*HeldEndpoint)(nil),          // 30: reprise.export.v1.HeldEndpoint
-	(*RequestHold)(nil),           // 31: reprise.export.v1.RequestHold
-	(*QuarantinedRequest)(nil),    // 32: reprise.export.v1.QuarantinedRequest
-	(*programpb.MapSchema)(nil),   // 33: reprise.program.v1.MapSchema
-	(*programpb.SentRequest)(nil), // 34: reprise.program.v1.SentRequest
-	(*programpb.SelectCase)(nil),  // 35: reprise.program.v1.SelectCase
-	(*programpb.Choice)(nil),      // 36: reprise.program.v1.Choice
+	(*Placement)(nil),             // 2: reprise.export.v1.Placement
+	(*Stream)(nil),                // 3: reprise.export.v1.Stream
+	(*Deployment)(nil),            // 4: reprise.export.v1.Deployment
+	(*Exclusion)(nil),             // 5: reprise.export.v1.Exclusion
+	(*ShardMap)(nil),              // 6: reprise.export.v1.ShardMap
+	(*Configuration)(nil),         // 7: reprise.export.v1.Configuration
+	(*Endpoint)(nil),              // 8: reprise.export.v1.Endpoint
+	(*Restoration)(nil),           // 9: reprise.export.v1.Restoration
+	(*Value)(nil),                 // 10: reprise.export.v1.Value
+	(*QuarantinedKey)(nil),        // 11: reprise.export.v1.QuarantinedKey
+	(*Message)(nil),               // 12: reprise.export.v1.Message
+	(*Attribute)(nil),             // 13: reprise.export.v1.Attribute
+	(*Transaction)(nil),           // 14: reprise.export.v1.Transaction
+	(*Cancellation)(nil),          // 15: reprise.export.v1.Cancellation
+	(*AwaitedOperation)(nil),      // 16: reprise.export.v1.AwaitedOperation
+	(*GroupCut)(nil),              // 17: reprise.export.v1.GroupCut
+	(*PendingOperation)(nil),      // 18: reprise.export.v1.PendingOperation
+	(*FetchState)(nil),            // 19: reprise.export.v1.FetchState
+	(*UnverifiedReply)(nil),       // 20: reprise.export.v1.UnverifiedReply
+	(*StoppedTimer)(nil),          // 21: reprise.export.v1.StoppedTimer
+	(*UnconfirmedReceipt)(nil),    // 22: reprise.export.v1.UnconfirmedReceipt
+	(*Participation)(nil),         // 23: reprise.export.v1.Participation
+	(*Hold)(nil),                  // 24: reprise.export.v1.Hold
+	(*Subscription)(nil),          // 25: reprise.export.v1.Subscription
+	(*Subscriber)(nil),            // 26: reprise.export.v1.Subscriber
+	(*ScheduledStart)(nil),        // 27: reprise.export.v1.ScheduledStart
+	(*TopicWait)(nil),             // 28: reprise.export.v1.TopicWait
+	(*RestoreItem)(nil),           // 29: reprise.export.v1.RestoreItem
+	(*Activation)(nil),            // 30: reprise.export.v1.Activation
+	(*HeldEndpoint)(nil),          // 31: reprise.export.v1.HeldEndpoint
+	(*RequestHold)(nil),           // 32: reprise.export.v1.RequestHold
+	(*QuarantinedRequest)(nil),    // 33: reprise.export.v1.QuarantinedRequest
+	(*programpb.MapSchema)(nil),   // 34: reprise.program.v1.MapSchema
+	(*programpb.SentRequest)(nil), // 35: reprise.program.v1.SentRequest
+	(*programpb.SelectCase)(nil),  // 36: reprise.program.v1.SelectCase
+	(*programpb.Choice)(nil),      // 37: reprise.program.v1.Choice
 }
 var file_reprise_export_v1_export_proto_depIdxs = []int32{
 	1,  // 0: reprise.export.v1.Batch.header:type_name -> reprise.export.v1.Header
-	9,  // 1: reprise.export.v1.Batch.values:type_name -> reprise.export.v1.Value
-	10, // 2: reprise.export.v1.Batch.quarantined_keys:type_name -> reprise.export.v1.QuarantinedKey
-	11, // 3: reprise.export.v1.Batch.messages:type_name -> reprise.export.v1.Message
-	13, // 4: reprise.export.v1.Batch.transactions:type_name -> reprise.export.v1.Transaction
-	22, // 5: reprise.export.v1.Batch.participations:type_name -> reprise.export.v1.Participation
-	24, // 6: reprise.export.v1.Batch.subscriptions:type_name -> reprise.export.v1.Subscription
-	25, // 7: reprise.export.v1.Batch.subscribers:type_name -> reprise.export.v1.Subscriber
-	26, // 8: reprise.export.v1.Batch.scheduled_starts:type_name -> reprise.export.v1.ScheduledStart
-	28, // 9: reprise.export.v1.Batch.restore_items:type_name -> reprise.export.v1.RestoreItem
-	2,  // 10: reprise.export.v1.Header.streams:type_name -> reprise.export.v1.Stream
-	3,  // 11: reprise.export.v1.Header.deployments:type_name -> reprise.export.v1.Deployment
-	4,  // 12: reprise.export.v1.Header.exclusion:type_name -> reprise.export.v1.Exclusion
-	5,  // 13: reprise.export.v1.Header.shard_map:type_name -> reprise.export.v1.ShardMap
-	6,  // 14: reprise.export.v1.Header.configuration:type_name -> reprise.export.v1.Configuration
-	8,  // 15: reprise.export.v1.Header.restorations:type_name -> reprise.export.v1.Restoration
-	33, // 16: reprise.export.v1.Header.map_fields:type_name -> reprise.program.v1.MapSchema
-	29, // 17: reprise.export.v1.Header.past_activations:type_name -> reprise.export.v1.Activation
-	7,  // 18: reprise.export.v1.Configuration.endpoints:type_name -> reprise.export.v1.Endpoint
-	30, // 19: reprise.export.v1.Restoration.held_endpoints:type_name -> reprise.export.v1.HeldEndpoint
-	12, // 20: reprise.export.v1.Message.attributes:type_name -> reprise.export.v1.Attribute
-	17, // 21: reprise.export.v1.Transaction.pending:type_name -> reprise.export.v1.PendingOperation
-	23, // 22: reprise.export.v1.Transaction.holds:type_name -> reprise.export.v1.Hold
-	14, // 23: reprise.export.v1.Transaction.cancellation:type_name -> reprise.export.v1.Cancellation
-	20, // 24: reprise.export.v1.Transaction.stopped_timers:type_name -> reprise.export.v1.StoppedTimer
-	17, // 25: reprise.export.v1.Transaction.cancelled_fetches:type_name -> reprise.export.v1.PendingOperation
-	21, // 26: reprise.export.v1.Transaction.unconfirmed_receipts:type_name -> reprise.export.v1.UnconfirmedReceipt
-	34, // 27: reprise.export.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
-	26, // 28: reprise.export.v1.Transaction.follow_up:type_name -> reprise.export.v1.ScheduledStart
-	35, // 29: reprise.export.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	36, // 30: reprise.export.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
-	32, // 31: reprise.export.v1.Transaction.quarantined_requests:type_name -> reprise.export.v1.QuarantinedRequest
-	15, // 32: reprise.export.v1.Cancellation.awaited:type_name -> reprise.export.v1.AwaitedOperation
-	16, // 33: reprise.export.v1.Cancellation.cuts:type_name -> reprise.export.v1.GroupCut
-	18, // 34: reprise.export.v1.PendingOperation.fetch:type_name -> reprise.export.v1.FetchState
-	19, // 35: reprise.export.v1.FetchState.unverified_reply:type_name -> reprise.export.v1.UnverifiedReply
-	31, // 36: reprise.export.v1.FetchState.hold:type_name -> reprise.export.v1.RequestHold
-	23, // 37: reprise.export.v1.Participation.holds:type_name -> reprise.export.v1.Hold
-	27, // 38: reprise.export.v1.Hold.topic_waits:type_name -> reprise.export.v1.TopicWait
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	10, // 1: reprise.export.v1.Batch.values:type_name -> reprise.export.v1.Value
+	11, // 2: reprise.export.v1.Batch.quarantined_keys:type_name -> reprise.export.v1.QuarantinedKey
+	12, // 3: reprise.export.v1.Batch.messages:type_name -> reprise.export.v1.Message
+	14, // 4: reprise.export.v1.Batch.transactions:type_name -> reprise.export.v1.Transaction
+	23, // 5: reprise.export.v1.Batch.participations:type_name -> reprise.export.v1.Participation
+	25, // 6: reprise.export.v1.Batch.subscriptions:type_name -> reprise.export.v1.Subscription
+	26, // 7: reprise.export.v1.Batch.subscribers:type_name -> reprise.export.v1.Subscriber
+	27, // 8: reprise.export.v1.Batch.scheduled_starts:type_name -> reprise.export.v1.ScheduledStart
+	29, // 9: reprise.export.v1.Batch.restore_items:type_name -> reprise.export.v1.RestoreItem
+	3,  // 10: reprise.export.v1.Header.streams:type_name -> reprise.export.v1.Stream
+	4,  // 11: reprise.export.v1.Header.deployments:type_name -> reprise.export.v1.Deployment
+	5,  // 12: reprise.export.v1.Header.exclusion:type_name -> reprise.export.v1.Exclusion
+	6,  // 13: reprise.export.v1.Header.shard_map:type_name -> reprise.export.v1.ShardMap
+	7,  // 14: reprise.export.v1.Header.configuration:type_name -> reprise.export.v1.Configuration
+	9,  // 15: reprise.export.v1.Header.restorations:type_name -> reprise.export.v1.Restoration
+	34, // 16: reprise.export.v1.Header.map_fields:type_name -> reprise.program.v1.MapSchema
+	30, // 17: reprise.export.v1.Header.past_activations:type_name -> reprise.export.v1.Activation
+	2,  // 18: reprise.export.v1.Header.placement:type_name -> reprise.export.v1.Placement
+	6,  // 19: reprise.export.v1.Placement.target:type_name -> reprise.export.v1.ShardMap
+	8,  // 20: reprise.export.v1.Configuration.endpoints:type_name -> reprise.export.v1.Endpoint
+	31, // 21: reprise.export.v1.Restoration.held_endpoints:type_name -> reprise.export.v1.HeldEndpoint
+	13, // 22: reprise.export.v1.Message.attributes:type_name -> reprise.export.v1.Attribute
+	18, // 23: reprise.export.v1.Transaction.pending:type_name -> reprise.export.v1.PendingOperation
+	24, // 24: reprise.export.v1.Transaction.holds:type_name -> reprise.export.v1.Hold
+	15, // 25: reprise.export.v1.Transaction.cancellation:type_name -> reprise.export.v1.Cancellation
+	21, // 26: reprise.export.v1.Transaction.stopped_timers:type_name -> reprise.export.v1.StoppedTimer
+	18, // 27: reprise.export.v1.Transaction.cancelled_fetches:type_name -> reprise.export.v1.PendingOperation
+	22, // 28: reprise.export.v1.Transaction.unconfirmed_receipts:type_name -> reprise.export.v1.UnconfirmedReceipt
+	35, // 29: reprise.export.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
+	27, // 30: reprise.export.v1.Transaction.follow_up:type_name -> reprise.export.v1.ScheduledStart
+	36, // 31: reprise.export.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	37, // 32: reprise.export.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
+	33, // 33: reprise.export.v1.Transaction.quarantined_requests:type_name -> reprise.export.v1.QuarantinedRequest
+	16, // 34: reprise.export.v1.Cancellation.awaited:type_name -> reprise.export.v1.AwaitedOperation
+	17, // 35: reprise.export.v1.Cancellation.cuts:type_name -> reprise.export.v1.GroupCut
+	19, // 36: reprise.export.v1.PendingOperation.fetch:type_name -> reprise.export.v1.FetchState
+	20, // 37: reprise.export.v1.FetchState.unverified_reply:type_name -> reprise.export.v1.UnverifiedReply
+	32, // 38: reprise.export.v1.FetchState.hold:type_name -> reprise.export.v1.RequestHold
+	24, // 39: reprise.export.v1.Participation.holds:type_name -> reprise.export.v1.Hold
+	28, // 40: reprise.export.v1.Hold.topic_waits:type_name -> reprise.export.v1.TopicWait
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_reprise_export_v1_export_proto_init() }
@@ -4077,16 +4201,16 @@ func file_reprise_export_v1_export_proto_init() {
 	if File_reprise_export_v1_export_proto != nil {
 		return
 	}
-	file_reprise_export_v1_export_proto_msgTypes[8].OneofWrappers = []any{}
-	file_reprise_export_v1_export_proto_msgTypes[10].OneofWrappers = []any{}
-	file_reprise_export_v1_export_proto_msgTypes[18].OneofWrappers = []any{}
+	file_reprise_export_v1_export_proto_msgTypes[9].OneofWrappers = []any{}
+	file_reprise_export_v1_export_proto_msgTypes[11].OneofWrappers = []any{}
+	file_reprise_export_v1_export_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_export_v1_export_proto_rawDesc), len(file_reprise_export_v1_export_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,3 +82,16 @@ func newExportBackupCommand() *cobra.Command {
 		},
 	}
 }
+
+// newExportArchiveCommand returns the command for upgrade.ExportArchive of the next format's release.
+func newExportArchiveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "export-archive DIRECTORY",
+		Short:  "Write the state of each group at the archive's cut on standard input as rows",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return restore.ExportArchive(command.Context(), command.InOrStdin(), arguments[0])
+		},
+	}
+}

@@ -42,8 +42,10 @@ SIGINT and SIGTERM stop the node in these steps, each with a time limit. A secon
   2. It finishes the writes in progress, and delays new ones. (1 s)
   3. It transfers its leadership. (1 s)
   4. It closes its client port and answers the remaining requests. Waits and streams end with "unavailable". (6 s)`,
-		Args:        cobra.NoArgs,
-		Annotations: map[string]string{reloadsAnnotation: "true"},
+		Args: cobra.NoArgs,
+		// The successor has checked the flags, of which it may know more.
+		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: os.Getenv(successorVariable) != ""},
+		Annotations:        map[string]string{reloadsAnnotation: "true"},
 		RunE: func(command *cobra.Command, _ []string) error {
 			reloadSignal := make(chan os.Signal, 1)
 			signal.Notify(reloadSignal, syscall.SIGHUP)
@@ -64,7 +66,7 @@ SIGINT and SIGTERM stop the node in these steps, each with a time limit. A secon
 				return err
 			}
 			output.waitUntilDrained(logFlushTimeout)
-			if config.Successor == "" { // Otherwise the successor selects the bridge.
+			if isEarlier { // The successor knows only this bridge.
 				return executeBridge(command, buildinfo.GetBridge(earlier.FormatVersion))
 			}
 			return replaceProcess(command, config.Successor)

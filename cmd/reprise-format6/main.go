@@ -55,7 +55,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
-	root.AddCommand(newDevCommand(), newDeployCommand(), newDeploymentCommand(), newNodeCommand(), newConvertStateCommand(), newExportBackupCommand())
+	root.AddCommand(newDevCommand(), newDeployCommand(), newDeploymentCommand(), newNodeCommand(), newConvertStateCommand(), newExportBackupCommand(), newExportArchiveCommand())
 	root.AddCommand(newVetCommand(), newBuildCommand(), newExportCommand(), newVerifyCommand(), newSyncCommand())
 	addTransactionCommands(root)
 	addBackupCommands(root)
