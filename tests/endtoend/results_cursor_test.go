@@ -88,11 +88,13 @@ func TestStaleCursorIsRefusedAfterTheRestoreOfThePreviousReleasesBackup(t *testi
 	source.cluster.Stop()
 
 	h, _ := startRestoredCluster(t, directory, localcluster.Config{})
-	// A majority suffices to resume, although 'cluster upgrade' needs every node.
+	// A majority suffices to resume.
 	h.requireNoError(h.cluster.Kill(platform.NodeID{}))
 	h.requireCommand(true, "running", "restore", "resume")
 	h.depositAndStream(backupCursor, "c", "d", "e")
-	h.requireCursorRefusal(lostCursor, fmt.Sprint("continue with cursor ", backupCursor))
+	manifest, err := backup.ReadManifest(directory)
+	h.requireNoError(err)
+	h.requireCursorRefusal(lostCursor, fmt.Sprint("continue with cursor ", manifest.Groups[0].HistorySequence))
 }
 
 func TestCursorOfAnotherGroupIsRefused(t *testing.T) {
