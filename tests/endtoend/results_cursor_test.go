@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 )
 
 // depositAndStream commits one deposit per account. The stream from cursor must have exactly those.
@@ -71,12 +72,12 @@ func TestCursorOfAnotherHistoryIsRefused(t *testing.T) {
 	h.requireStreamedDeposits(earlyCursor, "b", "c", "d", "e")
 }
 
-func TestStaleCursorIsRefusedAfterTheRestoreOfAVersion2Backup(t *testing.T) {
+func TestStaleCursorIsRefusedAfterTheRestoreOfThePreviousReleasesBackup(t *testing.T) {
 	t.Parallel()
-	buildBridge(t, buildinfo.Bridge4)
-	config := localcluster.Config{Binary: buildPreviousRelease(t), Directory: t.TempDir()}
+	buildBridge(t, buildinfo.Bridge6)
+	config := localcluster.Config{Binary: buildReleasePackage(t, previousrelease.Version6, "cmd/reprise"), Directory: t.TempDir()}
 	source, _ := startConfiguredCluster(t, config)
-	executable, err := os.ReadFile(buildPreviousPackage(t, "tests/endtoend/testdata/program"))
+	executable, err := os.ReadFile(buildReleasePackage(t, previousrelease.Version6, "tests/endtoend/testdata/program"))
 	source.requireNoError(err)
 	_, err = source.client.Deploy(source.ctx, executable)
 	source.requireNoError(err)
@@ -87,11 +88,13 @@ func TestStaleCursorIsRefusedAfterTheRestoreOfAVersion2Backup(t *testing.T) {
 	source.cluster.Stop()
 
 	h, _ := startRestoredCluster(t, directory, localcluster.Config{})
-	// A majority suffices to resume, although 'cluster upgrade' needs every node.
+	// A majority suffices to resume.
 	h.requireNoError(h.cluster.Kill(platform.NodeID{}))
 	h.requireCommand(true, "running", "restore", "resume")
 	h.depositAndStream(backupCursor, "c", "d", "e")
-	h.requireCursorRefusal(lostCursor, fmt.Sprint("continue with cursor ", backupCursor))
+	manifest, err := backup.ReadManifest(directory)
+	h.requireNoError(err)
+	h.requireCursorRefusal(lostCursor, fmt.Sprint("continue with cursor ", manifest.Groups[0].HistorySequence))
 }
 
 func TestCursorOfAnotherGroupIsRefused(t *testing.T) {

@@ -86,6 +86,7 @@ func (s *State) importHeader(header *exportpb.Header) error {
 		return err
 	}
 	s.shared.Root.AbortCount = header.AbortCount
+	s.handover.ImportPlacement(header.Placement)
 	s.restoration.ImportRestorations(header.Restorations)
 	return s.checkShardMap(root.ShardMap)
 }

@@ -65,8 +65,9 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 		if isUnlockedWriteSeed(seed) {
 			scheduleUnlockedWrites(c, duration)
 		}
-		if options.HasArchive && seed%8 == 5 {
-			c.Archive.Latency = 0 // The uploads to a fast store take another order.
+		// The smallest logs hold less than the seconds that a snapshot takes to a slow store. They cover the order of fast uploads.
+		if logBytes := options.Settings.SnapshotLogBytes; logBytes != 0 && logBytes < 2<<10 {
+			c.Archive.Latency = 0
 		}
 		if options.HasArchive && hasFaults {
 			c.startArchiveFaults(duration)
