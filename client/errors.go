@@ -24,7 +24,7 @@ const (
 	ErrConflict Code = "conflict"
 	// ErrAlreadyUsed means that the ID belongs to a write of an earlier release, whose content is unknown.
 	ErrAlreadyUsed Code = "already_used"
-	// ErrDataLoss means that a counter or map entry is quarantined until an operator sets its value.
+	// ErrDataLoss means that a counter or map entry is quarantined. Only a bridge returns it; see docs/upgrade.md.
 	ErrDataLoss Code = "data_loss"
 	// ErrUnavailable means that no leader accepted the request before the context ended.
 	ErrUnavailable Code = "unavailable"

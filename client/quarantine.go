@@ -10,17 +10,17 @@ import (
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
-// ListQuarantine returns the counters and map entries whose values an earlier release may have destroyed, and the
-// transactions that may have read them. It needs the scope inspect, and a connection to each leader.
+// ListQuarantine returns the transactions that the source of a restore has aborted, and that wait before their commits. It
+// needs the scope inspect, and a connection to each leader.
 func (c *Client) ListQuarantine(ctx context.Context) (items []*reprisev1.QuarantinedItem, err error) {
-	isListed := map[[4]string]bool{}
+	isListed := map[string]bool{}
 	err = scanGroups(ctx, c, reprisev1connect.NewQuarantineServiceClient,
 		func(ctx context.Context, service reprisev1connect.QuarantineServiceClient, cursor uint64) (*reprisev1.ListQuarantineResponse, error) {
 			return service.ListQuarantine(ctx, &reprisev1.ListQuarantineRequest{Cursor: cursor})
 		}, func(page *reprisev1.ListQuarantineResponse) bool {
 			for _, item := range page.Items {
-				if subject := [4]string{item.TransactionId, item.Key.GetCounter(), item.Key.GetMap(), item.Key.GetKey()}; !isListed[subject] {
-					items, isListed[subject] = append(items, item), true
+				if !isListed[item.TransactionId] {
+					items, isListed[item.TransactionId] = append(items, item), true
 				}
 			}
 			return true
@@ -31,19 +31,13 @@ func (c *Client) ListQuarantine(ctx context.Context) (items []*reprisev1.Quarant
 	return items, nil
 }
 
-// EndQuarantine sets the value of a quarantined key, or lets a quarantined transaction continue. It fails with ErrNotFound
+// EndQuarantine lets a quarantined transaction continue. It fails with ErrNotFound
 // if that is not quarantined, as when it repeats a call that has failed with ErrOutcomeUnknown.
 func (c *Client) EndQuarantine(ctx context.Context, request *reprisev1.EndQuarantineRequest) error {
-	release, refusal := validation.ParseQuarantineRelease(request)
-	if refusal != nil {
+	if refusal := validation.CheckID(request.TransactionId); refusal != nil {
 		return newError(refusal, nil)
 	}
-	getGroup := func(shardMap *keyspace.ShardMap) int {
-		if request.Key != nil {
-			return shardMap.GetOwner(release.Address)
-		}
-		return shardMap.GetHome(release.TransactionId)
-	}
+	getGroup := func(shardMap *keyspace.ShardMap) int { return shardMap.GetHome(request.TransactionId) }
 	var attempts routing.WriteAttempts
 	endQuarantine := routing.TrackAttempts(&attempts, reprisev1connect.QuarantineServiceClient.EndQuarantine)
 	_, err := runCall(ctx, c, func(ctx context.Context, request *reprisev1.EndQuarantineRequest) (*reprisev1.EndQuarantineResponse, error) {

@@ -102,7 +102,7 @@ const (
 	ErrorCode_ERROR_CODE_CONFLICT ErrorCode = 11
 	// Refused: the ID belongs to a write of an earlier release, whose content is unknown. A retry gets the same answer.
 	ErrorCode_ERROR_CODE_ALREADY_USED ErrorCode = 12
-	// Refused: a counter or map entry is quarantined until an operator sets its value.
+	// Refused: a counter or map entry is quarantined. Only a bridge returns it.
 	ErrorCode_ERROR_CODE_DATA_LOSS ErrorCode = 13
 )
 

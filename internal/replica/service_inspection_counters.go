@@ -14,8 +14,7 @@ type CounterCopy struct {
 	Amount int64
 }
 
-// CopyCounters passes the state of counter keys at one moment to done. This group must own all addresses, and none
-// may be quarantined.
+// CopyCounters passes the state of counter keys at one moment to done. This group must own all addresses.
 func (i *Inspector) CopyCounters(addresses [][]byte, done func([]CounterCopy, *request.Error)) {
 	if err := i.shardMap.checkOwner(addresses); err != nil {
 		done(nil, err)
@@ -30,10 +29,6 @@ func (i *Inspector) CopyCounters(addresses [][]byte, done func([]CounterCopy, *r
 		}
 		copies := make([]CounterCopy, len(addresses))
 		for index, address := range addresses {
-			if state.IsKeyQuarantined(address) {
-				done(nil, request.NewError(request.DataLoss, "%s", engine.DescribeQuarantinedKey(address)))
-				return
-			}
 			amount := engine.DecodeCounter(state.GetValue(address))
 			copies[index] = CounterCopy{state.GetTentativeAmounts(address), amount}
 		}

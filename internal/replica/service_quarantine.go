@@ -10,19 +10,18 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
-// quarantinePageSize keeps a page of the largest values below limits.MaxRequestBytes.
-const quarantinePageSize = 16
+const quarantinePageSize = 1024
 
 // QuarantinePage is the result of engine.State.ListQuarantine.
 type QuarantinePage struct {
-	Items      []engine.QuarantinedItem
+	IDs        []string
 	NextCursor uint64
 }
 
 // ListQuarantine passes the page that begins at cursor to done.
 func (i *Inspector) ListQuarantine(cursor uint64, done func(QuarantinePage, *request.Error)) {
-	items, nextCursor := i.machine.state.ListQuarantine(cursor, quarantinePageSize)
-	holdAnswer(i.leadership, request.NotLeader, done)(QuarantinePage{items, nextCursor}, nil)
+	ids, nextCursor := i.machine.state.ListQuarantine(cursor, quarantinePageSize)
+	holdAnswer(i.leadership, request.NotLeader, done)(QuarantinePage{ids, nextCursor}, nil)
 }
 
 // EndQuarantine calls done once release is applied or refused.
@@ -34,9 +33,6 @@ func (i *Inspector) EndQuarantine(release *enginepb.QuarantineRelease, done func
 		return
 	}
 	shard := keyspace.GetTransactionShard(release.TransactionId)
-	if release.TransactionId == "" {
-		shard = keyspace.GetShard(release.Address)
-	}
 	if err := i.machine.checkShardIsServed(shard); err != nil {
 		done(struct{}{}, err)
 		return
@@ -60,10 +56,10 @@ func (i *Inspector) EndQuarantine(release *enginepb.QuarantineRelease, done func
 			return
 		}
 		if !errors.Is(i.machine.state.CheckRelease(release), engine.ErrNotQuarantined) {
-			answer(struct{}{}, request.NewError(request.Unavailable, "the counter has changed meanwhile"))
+			answer(struct{}{}, request.NewError(request.Unavailable, "the transaction has changed meanwhile"))
 			return
 		}
-		i.logger.Info("an operator has ended a quarantine", "address", release.Address, "transaction", release.TransactionId)
+		i.logger.Info("an operator has ended a quarantine", "transaction", release.TransactionId)
 		answer(struct{}{}, nil)
 	})
 }

@@ -42,7 +42,7 @@ func TestInspectOnlyReadsAndBackupOnlyCreatesBackups(t *testing.T) {
 	for _, commandLine := range []string{
 		"tx start deposit d-1", "tx send proofs c-1", "tx publish arrivals a", "tx cancel c-1", "tx terminate c-1",
 		"tx resolve c-1 --failed --key " + strings.Repeat("0", 64), "message delete --channel proofs",
-		"quarantine set --counter accounts shipper-0 --amount 1", "quarantine release c-1",
+		"quarantine release c-1",
 		"deploy " + filepath.Join(binaryDirectory, "program"), "deployment rollback " + deploymentID, "deployment pause " + deploymentID,
 		"deployment resume " + deploymentID, "deployment migrate " + deploymentID,
 		"token revoke --subject admin",

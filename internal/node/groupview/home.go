@@ -198,11 +198,6 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 	wait := &reprisev1.TransactionWait{Kind: kind}
 	if pending != nil {
 		wait.Operation, wait.Groups, wait.TimeoutTimeMicros = new(engine.GetOperationID(pending.Id)), pending.Groups, engine.RemoveCutoffMark(pending.TimeoutTime)
-		for _, returned := range home.Open.QuarantinedRequests {
-			if returned.Operation == pending.Id {
-				return describeQuarantinedRequest(pending, returned)
-			}
-		}
 	}
 	switch ending := home.Open.Ending; kind {
 	case reprisev1.WaitKind_WAIT_KIND_MIGRATION:
@@ -240,15 +235,6 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 	case reprisev1.WaitKind_WAIT_KIND_FETCH:
 		addFetch(wait, pending, home.Fetches[pending.Id])
 	}
-	return wait
-}
-
-// describeQuarantinedRequest reports no timeout, because that stands still.
-func describeQuarantinedRequest(pending *enginepb.PendingOperation, returned *enginepb.QuarantinedRequest) *reprisev1.TransactionWait {
-	wait := describeRequest(&programpb.Operation{
-		Id: pending.Id, Kind: pending.Kind, Address: returned.Address, Amount: returned.Amount, Exclusive: returned.IsExclusive,
-	})
-	wait.Description += "; " + engine.DescribeQuarantinedKey(returned.Address)
 	return wait
 }
 

@@ -80,8 +80,6 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 		s.home.HandleUnprepared(source, number)
 	case exchange.KindChecked:
 		s.home.HandleChecked(source, message)
-	case exchange.KindQuarantined:
-		s.home.HandleQuarantined(message)
 	case exchange.KindReturnRequest:
 		s.home.RepeatRequest(source, message)
 	case exchange.KindQueryRecipient:
@@ -163,8 +161,6 @@ func (s *State) handleTimer(timer timers.Timer) {
 		s.home.HandleArchivedAbort(subject)
 	case timers.Withdrawal:
 		s.home.WithdrawPositions(subject)
-	case timers.QuarantinedRequest:
-		s.home.RepeatQuarantinedRequest(subject, operationID)
 	case timers.ImportedCancellation:
 		s.home.RepeatCancellation(subject)
 

@@ -24,7 +24,6 @@ func (s *State) exportShards(header *exportpb.Header, shards *keyspace.ShardSet,
 	s.registry.FlushRecords()
 	e := core.NewExporter(header, shards, add)
 	e.RecordError(scanValues(func(address, stored []byte) { accounts.ExportValue(e, address, stored) }))
-	s.participant.ExportQuarantinedKeys(e)
 	s.channel.ExportMessages(e)
 	s.home.ExportTransactions(e)
 	s.holds.ExportParticipations(e)

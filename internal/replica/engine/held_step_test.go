@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
-	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -72,18 +71,6 @@ func TestStepWhoseAnswerFillsTheRecordAppliesWhole(t *testing.T) {
 	c.runUntilIdle()
 	if held, expected := c.findOpen(id), uint32(1+documentCount+1+3); !held.IsHeld() || held.OperationCount != expected || len(held.SentRequests) != 3 {
 		t.Errorf("IsHeld is %t with %d operations and %d requests, expected a hold with %d and 3", held.IsHeld(), held.OperationCount, len(held.SentRequests), expected)
-	}
-}
-
-func TestConversionCountsTheOperationsOfAStepThatWasHeldHalfway(t *testing.T) {
-	c := newPlacementCluster(t, 1)
-	id := c.runBody(0, func(tx *reprise.Tx) error {
-		_ = sendPayment(tx)
-		panic("held")
-	})
-	c.convertStates(func(rows *exportpb.Batch) { rows.Header.FormatVersion, rows.Transactions[0].OperationCount = 5, 0 })
-	if count := c.findOpen(id).OperationCount; count != 1 {
-		t.Errorf("OperationCount is %d, expected 1", count)
 	}
 }
 

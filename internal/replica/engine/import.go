@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
-	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 )
 
 // An import is a pure function from the rows of export.proto to a state. It derives all counts, indexes, timers, locks and
@@ -22,24 +21,19 @@ import (
 // State is unusable after an error.
 func (s *State) Import(readBatches func(add func(*exportpb.Batch) error) error) (err error) {
 	var header *exportpb.Header
-	cuts, bounds := &cutIndex{shared: s.shared}, &acceptTimeBounds{}
 	err = readBatches(func(batch *exportpb.Batch) (err error) {
 		defer recoverImportFailure(&err)
 		if header == nil {
 			header = batch.Header
 			return s.importHeader(header)
 		}
-		// While a restore of format version 3 or 4 held the timers, new messages had no accept time either.
-		if header.LastVersion2HistorySequence != 0 && len(header.Restorations) == 0 {
-			bounds.addRows(batch)
-		}
-		return s.importRows(batch, header.FormatVersion, cuts)
+		s.importRows(batch)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
 	defer recoverImportFailure(&err)
-	modifyInEntries(s, bounds.listExplicitTTLs(), func(m explicitTTL) { s.channel.MarkExplicitTTL(m.sequence, m.minAcceptTime) })
 	modifyInEntries(s, s.channel.ListLaterWaiters(), s.channel.ChooseSelectors)
 	if s.shared.Root.HistorySequence != header.HistorySequence {
 		return fmt.Errorf("the import has advanced the history from block %d to %d", header.HistorySequence, s.shared.Root.HistorySequence)
@@ -55,8 +49,8 @@ func recoverImportFailure(err *error) {
 }
 
 func (s *State) importHeader(header *exportpb.Header) error {
-	if header.FormatVersion > formatversion.Latest {
-		return formatversion.CheckSupported(header.FormatVersion)
+	if err := formatversion.CheckRestorable(header.FormatVersion); err != nil {
+		return err
 	}
 	if row := header.ShardMap; row != nil {
 		s.shared.Root.ShardMap = proto.CloneOf(&enginepb.ShardMap{Epoch: row.Epoch, GroupCount: header.GroupCount, Groups: row.Groups, RemovedGroups: row.RemovedGroups})
@@ -91,17 +85,13 @@ func (s *State) importHeader(header *exportpb.Header) error {
 }
 
 // importRows treats batch as one entry, so that the memory of its records is reused.
-func (s *State) importRows(batch *exportpb.Batch, formatVersion uint32, cuts *cutIndex) error {
+func (s *State) importRows(batch *exportpb.Batch) {
 	s.beginEntry()
 	for _, row := range batch.Values {
 		s.participant.ImportValue(row)
 	}
-	applyEach(s, batch.QuarantinedKeys, s.participant.ImportQuarantinedKey)
 	applyEach(s, batch.Messages, s.channel.ImportMessage)
-	if formatVersion < home.FirstVersionWithCuts {
-		cuts.addMessages(batch.Messages)
-	}
-	applyPrefetched(s, batch.Transactions, s.home.PrefetchImport, func(row *exportpb.Transaction) { s.home.ImportTransaction(row, formatVersion, cuts.findCut) })
+	applyPrefetched(s, batch.Transactions, s.home.PrefetchImport, s.home.ImportTransaction)
 	applyEach(s, batch.Participations, s.participant.ImportParticipation)
 	applyEach(s, batch.Subscriptions, s.channel.ImportSubscription)
 	applyEach(s, batch.Subscribers, s.channel.ImportSubscriber)
@@ -111,7 +101,6 @@ func (s *State) importRows(batch *exportpb.Batch, formatVersion uint32, cuts *cu
 	}
 	applyEach(s, batch.RestoreItems, s.restoration.ImportRestoreItem)
 	s.endEntry()
-	return nil
 }
 
 // pauseMargin is the longest pause that a lock timeout outlasts. It equals the default timeout of 'cluster upgrade'.

@@ -45,19 +45,8 @@ func (w stepWithholder) releaseSteps() {
 	}
 }
 
-// convertToVersion5 leaves only the time of each cancellation, and no origin.
-func convertToVersion5(rows *exportpb.Batch) {
-	rows.Header.FormatVersion = 5
-	for _, row := range rows.Transactions {
-		row.CancellationRequestTime, row.Cancellation = row.Cancellation.GetStartTime(), nil
-	}
-	for _, row := range rows.Messages {
-		row.Origin = 0
-	}
-}
-
 // The cancellation has the cut of owner, and awaits a step during the conversion.
-func testCancellationAcrossConversion(t *testing.T, kind keyspace.Kind, owner int, isMessageEarlier bool, edit func(*exportpb.Batch)) {
+func testCancellationAcrossConversion(t *testing.T, kind keyspace.Kind, owner int, isMessageEarlier bool) {
 	c := newStepWithholder(newPlacementCluster(t, 2))
 	firstKey, secondKey := c.findKey("first", owner), c.findKey("second", owner)
 	id := c.runBody(0, func(tx *reprise.Tx) error {
@@ -78,7 +67,7 @@ func testCancellationAcrossConversion(t *testing.T, kind keyspace.Kind, owner in
 	}
 	c.runRounds(4)
 	c.requireOutcome(id, "")
-	c.convertStates(edit)
+	c.convertStates(func(*exportpb.Batch) {})
 	c.advanceTime(time.Second)
 	c.requireOutcome(id, expected)
 }
@@ -87,12 +76,8 @@ func TestConversionKeepsTheOrderOfMessagesAndACancellation(t *testing.T) {
 	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
 		for _, isMessageEarlier := range []bool{true, false} {
 			t.Run(fmt.Sprintf("kind=%v,isMessageEarlier=%t", kind, isMessageEarlier), func(t *testing.T) {
-				testCancellationAcrossConversion(t, kind, 0, isMessageEarlier, func(*exportpb.Batch) {})
-				testCancellationAcrossConversion(t, kind, 1, isMessageEarlier, func(*exportpb.Batch) {})
-				testCancellationAcrossConversion(t, kind, 0, isMessageEarlier, convertToVersion5)
-				if isMessageEarlier {
-					testCancellationAcrossConversion(t, kind, 1, true, convertToVersion5)
-				}
+				testCancellationAcrossConversion(t, kind, 0, isMessageEarlier)
+				testCancellationAcrossConversion(t, kind, 1, isMessageEarlier)
 			})
 		}
 	}

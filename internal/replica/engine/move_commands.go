@@ -71,7 +71,7 @@ func (s *State) applyDeferredCommands() {
 // postponeFrozenTimer reports whether timer belongs to a frozen transaction, and then has it fire after the move.
 func (s *State) postponeFrozenTimer(timer timers.Timer) bool {
 	switch timer.GetKind() {
-	case timers.Operation, timers.Sleep, timers.QuarantinedRequest, timers.ImportedCancellation, timers.Check:
+	case timers.Operation, timers.Sleep, timers.ImportedCancellation, timers.Check:
 	default:
 		return false
 	}

@@ -61,7 +61,6 @@ func (s *State) adoptRows(commit *handover.Commit) {
 		for _, row := range batch.Values {
 			s.participant.ImportValue(row)
 		}
-		applyEach(s, batch.QuarantinedKeys, s.participant.ImportQuarantinedKey)
 		applyEach(s, batch.Messages, s.channel.ImportMessage)
 		applyEach(s, batch.Subscribers, s.channel.ImportSubscriber)
 		applyEach(s, batch.ScheduledStarts, s.children.AdoptScheduledStart)

@@ -291,14 +291,6 @@ func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
 	return s.children.GetScheduledStart(sequence)
 }
 
-// IsKeyQuarantined is [participant.State.IsKeyQuarantined].
-func (s *State) IsKeyQuarantined(address []byte) bool { return s.participant.IsKeyQuarantined(address) }
-
-// FindQuarantinedKey is [participant.State.FindQuarantinedKey].
-func (s *State) FindQuarantinedKey(prefix []byte) (least []byte) {
-	return s.participant.FindQuarantinedKey(prefix)
-}
-
 // CopyParticipation is [participant.State.CopyParticipation].
 func (s *State) CopyParticipation(transaction core.TransactionReference) participant.ParticipationCopy {
 	return s.participant.CopyParticipation(transaction)

@@ -48,9 +48,6 @@ func describeShards(t *testing.T, state *State, exportedShard int) map[int][]str
 	for _, row := range rows.Values {
 		addLine(keyspace.GetShard(row.Address), "value", row)
 	}
-	for _, row := range rows.QuarantinedKeys {
-		addLine(keyspace.GetShard(row.Address), "quarantined", row)
-	}
 	for _, row := range rows.Subscribers {
 		addLine(keyspace.GetShard(row.Address), "subscriber", row)
 	}
@@ -149,18 +146,17 @@ func TestShardsOfRandomStatesAreExportedAndRemovedSeparately(t *testing.T) {
 	}
 }
 
-func TestScheduledStartsAndQuarantinedKeysBelongToTheirShards(t *testing.T) {
+func TestScheduledStartsBelongToTheirShards(t *testing.T) {
 	c, rowCounts := newCluster(t, 1), map[string]int{}
 	c.runUntilIdle()
 	c.convertStates(func(rows *exportpb.Batch) {
 		for index := range uint64(3) {
 			rows.ScheduledStarts = append(rows.ScheduledStarts, &exportpb.ScheduledStart{Sequence: 100 + index, Id: fmt.Sprint(index), Deployment: 1})
-			rows.QuarantinedKeys = append(rows.QuarantinedKeys, &exportpb.QuarantinedKey{Address: keyspace.NewAddress(keyspace.Map, "map", fmt.Sprint(index))})
 		}
 	})
 	requireSeparableShards(t, reloadState(t, c.states[0]), rowCounts)
 	requireSeparableShards(t, c.states[0], rowCounts)
-	if expected := map[string]int{"start": 6, "quarantined": 6}; !maps.Equal(rowCounts, expected) {
+	if expected := map[string]int{"start": 6}; !maps.Equal(rowCounts, expected) {
 		t.Errorf("the shards had the rows %v, expected %v", rowCounts, expected)
 	}
 }

@@ -41,7 +41,7 @@ func TestMoveKeepsTheReleaseOfAnAbortUntilTheNextRestore(t *testing.T) {
 			c.sendOrder(keyspace.Channel, key, "sender")
 			c.runUntilIdle()
 			c.requireOutcome(id, test.expected)
-			if _, count := c.states[1].GetQuarantineCounts(); (count == 1) != (test.expected == "") {
+			if count := c.states[1].GetQuarantinedCount(); (count == 1) != (test.expected == "") {
 				t.Errorf("the target has %d quarantined transactions, and the outcome is %q", count, test.expected)
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/format/exportfile"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -43,7 +44,7 @@ func newContract(number uint64, random *rand.Rand) *exportpb.Transaction {
 func BenchmarkImportState(b *testing.B) {
 	var rows bytes.Buffer
 	testkit.RequireNoError(b, exportfile.WriteBatches(&rows, func(add func(*exportpb.Batch) error) error {
-		header := &exportpb.Header{Time: 1, Streams: []*exportpb.Stream{{}}, Deployments: []*exportpb.Deployment{{Number: 1}}}
+		header := &exportpb.Header{FormatVersion: formatversion.Previous, Time: 1, Streams: []*exportpb.Stream{{}}, Deployments: []*exportpb.Deployment{{Number: 1}}}
 		testkit.RequireNoError(b, add(&exportpb.Batch{Header: header}))
 		batch, random := &exportpb.Batch{}, rand.New(rand.NewPCG(1, 1))
 		for number := range accountCount {

@@ -1,3 +1,3 @@
-// Package importtest imports the stored exports of every earlier release. The files in testdata are the output of
-// a bridge's `export-backup` for the backups that tests/compatibility records.
+// Package importtest imports the stored exports of the previous release. The files in testdata are the output of
+// its bridge's `export-backup` for the backup that tests/compatibility records.
 package importtest

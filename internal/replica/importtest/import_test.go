@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/exportfile"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
@@ -38,8 +39,8 @@ func (d mapData) GetHash() (hash uint64) {
 }
 
 // importGroup returns the state and the union of its batches.
-func importGroup(t *testing.T, version, group int) (*engine.State, *exportpb.Batch) {
-	file, err := os.Open(fmt.Sprintf("testdata/format-%d-group-%d.rows.gz", version, group))
+func importGroup(t *testing.T, group int) (*engine.State, *exportpb.Batch) {
+	file, err := os.Open(fmt.Sprintf("testdata/format-%d-group-%d.rows.gz", formatversion.Previous, group))
 	testkit.RequireNoError(t, err)
 	defer file.Close()
 	source, err := gzip.NewReader(file)
@@ -141,21 +142,12 @@ func (c *cluster) sendMatchingMessages(holds []*exportpb.Hold) (messageCount int
 }
 
 func TestStoredExportsOpenAndTheirTransactionsFinish(t *testing.T) {
-	for version := 2; version <= 5; version++ {
-		t.Run(fmt.Sprint("format ", version), func(t *testing.T) {
-			t.Parallel()
-			finishTransactions(t, version)
-		})
-	}
-}
-
-func finishTransactions(t *testing.T, version int) {
 	c := &cluster{T: t, errorCodes: map[string]string{}, lastChoices: map[string]*programpb.Choice{}}
 	var rows [groupCount]*exportpb.Batch
 	for group := range groupCount {
-		c.states[group], rows[group] = importGroup(t, version, group)
+		c.states[group], rows[group] = importGroup(t, group)
 		c.next[group], c.time = &enginepb.Entry{}, max(c.time, rows[group].Header.Time)
-		if other, _ := importGroup(t, version, group); other.GetHash() != c.states[group].GetHash() {
+		if other, _ := importGroup(t, group); other.GetHash() != c.states[group].GetHash() {
 			t.Fatalf("two imports of group %d have different hashes", group)
 		}
 	}
@@ -190,10 +182,8 @@ func finishTransactions(t *testing.T, version int) {
 			expectedCode, expectsEnd := "", true
 			if row.IsHeldAfterPanic {
 				expectedCode = abortcode.Cancelled
-			} else if state.IsPaused(row.Deployment) && version >= 5 { // That release has no default deadline.
-				expectsEnd = false
 			} else if state.IsPaused(row.Deployment) {
-				expectedCode = abortcode.Deadline
+				expectsEnd = false
 			}
 			if code, hasEnded := c.errorCodes[row.Id]; hasEnded != expectsEnd || code != expectedCode {
 				t.Errorf("transaction %q has hasEnded=%t and the code %q, expected %t and %q", row.Id, hasEnded, code, expectsEnd, expectedCode)

@@ -254,9 +254,6 @@ func (c *Coordinator) ReceiveReply(group int, reply *peerpb.ReadReply) {
 	part := pending.findPart(group)
 	switch {
 	case part == nil:
-	case reply.IsDataLoss:
-		c.abandonSessions(pending)
-		pending.done(nil, request.NewError(request.DataLoss, "%s", reply.Failure))
 	case reply.IsFinal:
 		c.abandonSessions(pending)
 		pending.done(nil, request.NewError(request.InvalidArgument, "keys: %s", reply.Failure))

@@ -37,10 +37,9 @@ type valueExport struct {
 	id     uint64
 	prefix []byte
 	// session is nil once it has completed or failed. timestamp is the sampled clock, and later the export's timestamp.
-	session    *readSession
-	timestamp  int64
-	failure    string
-	isDataLoss bool
+	session   *readSession
+	timestamp int64
+	failure   string
 	// waiters are called at the session's next reply.
 	waiters     []func()
 	lastUseTime time.Duration
@@ -172,8 +171,6 @@ func (s *Server) expireExports(now time.Duration) {
 // waitUntil calls done once the export has failed or isReady holds.
 func (e *valueExport) waitUntil(isReady func() bool, done func(*request.Error)) {
 	switch {
-	case e.isDataLoss:
-		done(request.NewError(request.DataLoss, "%s", e.failure))
 	case e.failure != "":
 		done(e.server.newExportError(e.failure))
 	case isReady():
@@ -195,7 +192,7 @@ func (e *valueExport) failExport(failure string) {
 func (e *valueExport) handleReply(reply *peerpb.ReadReply) {
 	switch {
 	case reply.Failure != "":
-		e.session, e.failure, e.isDataLoss, e.changes = nil, reply.Failure, reply.IsDataLoss, nil
+		e.session, e.failure, e.changes = nil, reply.Failure, nil
 		clear(e.changed[:])
 	case e.session.phase == readSampled:
 		e.timestamp, e.scan = reply.Clock, e.server.config.Data.BeginScan(e.prefix)

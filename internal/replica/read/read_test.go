@@ -41,7 +41,6 @@ type fakeGroup struct {
 	logTime                            int64
 	hasLeader                          bool
 	probeCount                         int
-	isQuarantined                      bool
 }
 
 func (g *fakeGroup) GetTime() int64                 { return g.logTime }
@@ -62,15 +61,6 @@ var fakeShardMap = keyspace.NewInitialShardMap(1)
 
 func (g *fakeGroup) GetShardMap() *keyspace.ShardMap     { return fakeShardMap }
 func (g *fakeGroup) GetFrozenShards() *keyspace.ShardSet { return nil }
-
-func (g *fakeGroup) IsKeyQuarantined([]byte) bool { return g.isQuarantined }
-
-func (g *fakeGroup) FindQuarantinedKey([]byte) []byte {
-	if g.isQuarantined {
-		return accounts[g.server.config.Self.Group]
-	}
-	return nil
-}
 
 func (g *fakeGroup) prepareTransaction() {
 	g.clock++
@@ -192,19 +182,6 @@ func (f *fixture) expectUnavailable(text string) {
 	if f.err.GetCode() != request.Unavailable || !strings.Contains(f.err.Message, text) {
 		f.Fatalf("the error is %v, expected Unavailable with %q", f.err, text)
 	}
-}
-
-func TestReadAndExportOfAQuarantinedKeyFailWithDataLoss(t *testing.T) {
-	f := newFixture(t)
-	f.groups[1].isQuarantined = true
-	var exportErr *request.Error
-	f.groups[1].server.OpenExport(1, nil, func(_ int64, err *request.Error) { exportErr = err })
-	f.startRead(accounts, time.Second)
-	if f.err.GetCode() != request.DataLoss || exportErr.GetCode() != request.DataLoss {
-		t.Fatalf("the read fails with %v and the export with %v, expected DataLoss", f.err, exportErr)
-	}
-	f.startRead(accounts[:1], 0)
-	f.expectSnapshot(10, 100)
 }
 
 func TestReadIncludesACommitThatWasPreparedBeforeIt(t *testing.T) {

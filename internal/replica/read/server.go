@@ -42,8 +42,6 @@ type State interface {
 	FindPrepared(address []byte, timestamp int64, isAwaited func(home int) bool) (home int, exists bool)
 	GetCommitWatermark(home int) int64
 	FindAnyPrepared(timestamp int64) (home int, exists bool)
-	IsKeyQuarantined(address []byte) bool
-	FindQuarantinedKey(prefix []byte) []byte
 }
 
 // ServerConfig holds the dependencies of a Server.
@@ -253,10 +251,6 @@ func (s *Server) continueWait(session *readSession) {
 
 // loadValues samples once the values are cached. A later sample is as valid, since it comes with a later clock.
 func (s *Server) loadValues(session *readSession) {
-	if address := s.findQuarantinedKey(session); address != nil {
-		s.closeSession(session, &peerpb.ReadReply{Failure: engine.DescribeQuarantinedKey(address), IsFinal: true, IsDataLoss: true})
-		return
-	}
 	session.phase = readLoading
 	s.config.Data.RunWhenCached(session.addresses, limits.MaxRequestBytes, func(err error) {
 		if session.phase == readClosed {
@@ -293,16 +287,6 @@ func (s *Server) finishOpening(session *readSession) {
 	default:
 		s.answerSession(session, &peerpb.ReadReply{Clock: session.timestamp})
 	}
-}
-
-func (s *Server) findQuarantinedKey(session *readSession) []byte {
-	if session.export != nil {
-		return s.config.State.FindQuarantinedKey(session.export.prefix)
-	}
-	if index := slices.IndexFunc(session.addresses, s.config.State.IsKeyQuarantined); index >= 0 {
-		return session.addresses[index]
-	}
-	return nil
 }
 
 func (s *Server) sampleValues(session *readSession) error {

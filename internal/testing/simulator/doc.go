@@ -117,8 +117,7 @@
 //     restarted, until the faults have ended. It never allows an early timer.
 //   - Only scripted schedules notice a message that expires too soon, or an operation that times out too late.
 //   - order requires a channel message to win only if fewer other transactions have asked for it than it has consumers.
-//   - All simulated nodes run this tree's code and SDK. Other tests cover earlier releases, the conversion and the
-//     quarantine.
+//   - All simulated nodes run this tree's code and SDK. Other tests cover earlier releases and the conversion.
 //   - To justify a missed deadline or a held panic, the checker reads from the state machine whether a transaction with a
 //     claim has an answered request, and what an overdue one still awaits. It compares unresolved requests with the log.
 //   - The checker's copy of the log uses the production state machine. An error in it is found only through the models

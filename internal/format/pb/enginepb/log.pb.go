@@ -126,8 +126,6 @@ const (
 	// To the owner of a granted message whose wait can no longer be cancelled. A timestamp of 1 means that it still
 	// can be, after a pause or a hold, and only ends the deferral of timeouts.
 	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_RECEIPT GroupMessageKind = 63
-	// The owner returns a REQUEST with its remaining timeout, because the key is quarantined.
-	GroupMessageKind_GROUP_MESSAGE_KIND_QUARANTINED GroupMessageKind = 120
 	// From group 0 to every other group. timestamp is Restoration.resumption_time, and operation_id counts its predecessors.
 	GroupMessageKind_GROUP_MESSAGE_KIND_RESUME   GroupMessageKind = 71
 	GroupMessageKind_GROUP_MESSAGE_KIND_HANDOVER GroupMessageKind = 100
@@ -165,7 +163,6 @@ var (
 		83:  "GROUP_MESSAGE_KIND_UNPREPARED",
 		30:  "GROUP_MESSAGE_KIND_CONFIRM_GRANT",
 		63:  "GROUP_MESSAGE_KIND_CONFIRM_RECEIPT",
-		120: "GROUP_MESSAGE_KIND_QUARANTINED",
 		71:  "GROUP_MESSAGE_KIND_RESUME",
 		100: "GROUP_MESSAGE_KIND_HANDOVER",
 	}
@@ -199,7 +196,6 @@ var (
 		"GROUP_MESSAGE_KIND_UNPREPARED":       83,
 		"GROUP_MESSAGE_KIND_CONFIRM_GRANT":    30,
 		"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT":  63,
-		"GROUP_MESSAGE_KIND_QUARANTINED":      120,
 		"GROUP_MESSAGE_KIND_RESUME":           71,
 		"GROUP_MESSAGE_KIND_HANDOVER":         100,
 	}
@@ -2739,7 +2735,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xd7\b\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xb3\b\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2770,8 +2766,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1cGROUP_MESSAGE_KIND_UNPREPARE\x10R\x12!\n" +
 	"\x1dGROUP_MESSAGE_KIND_UNPREPARED\x10S\x12$\n" +
 	" GROUP_MESSAGE_KIND_CONFIRM_GRANT\x10\x1e\x12&\n" +
-	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12\"\n" +
-	"\x1eGROUP_MESSAGE_KIND_QUARANTINED\x10x\x12\x1d\n" +
+	"\"GROUP_MESSAGE_KIND_CONFIRM_RECEIPT\x10?\x12\x1d\n" +
 	"\x19GROUP_MESSAGE_KIND_RESUME\x10G\x12\x1f\n" +
 	"\x1bGROUP_MESSAGE_KIND_HANDOVER\x10dB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 

@@ -852,9 +852,7 @@ type Transaction struct {
 	// In the order of the log.
 	DeadlineExtensions []*DeadlineExtension `protobuf:"bytes,71,rep,name=deadline_extensions,json=deadlineExtensions,proto3" json:"deadline_extensions,omitempty"`
 	// The grants of messages that the next step may still cancel.
-	UnconfirmedReceipts []*UnconfirmedReceipt `protobuf:"bytes,90,rep,name=unconfirmed_receipts,json=unconfirmedReceipts,proto3" json:"unconfirmed_receipts,omitempty"`
-	// In ascending order of operation. Each has a timer, even if its operation is no longer pending.
-	QuarantinedRequests []*QuarantinedRequest `protobuf:"bytes,200,rep,name=quarantined_requests,json=quarantinedRequests,proto3" json:"quarantined_requests,omitempty"`
+	UnconfirmedReceipts []*UnconfirmedReceipt `protobuf:"bytes,90,rep,name=unconfirmed_receipts,json=unconfirmedReceipts,proto3" json:"unconfirmed_receipts,omitempty"` // In ascending order of operation. Each has a timer, even if its operation is no longer pending.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1193,13 +1191,6 @@ func (x *Transaction) GetDeadlineExtensions() []*DeadlineExtension {
 func (x *Transaction) GetUnconfirmedReceipts() []*UnconfirmedReceipt {
 	if x != nil {
 		return x.UnconfirmedReceipts
-	}
-	return nil
-}
-
-func (x *Transaction) GetQuarantinedRequests() []*QuarantinedRequest {
-	if x != nil {
-		return x.QuarantinedRequests
 	}
 	return nil
 }
@@ -2434,7 +2425,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a\x1breprise/engine/v1/log.proto\x1a!reprise/engine/v1/placement.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xdd\v\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a\x1breprise/engine/v1/log.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xdd\v\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -2502,7 +2493,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
 	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\x12*\n" +
-	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xcd\x11\n" +
+	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xf2\x10\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2552,8 +2543,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14has_default_deadline\x18( \x01(\bR\x12hasDefaultDeadline\x12!\n" +
 	"\fstart_digest\x18F \x01(\x06R\vstartDigest\x12U\n" +
 	"\x13deadline_extensions\x18G \x03(\v2$.reprise.engine.v1.DeadlineExtensionR\x12deadlineExtensions\x12X\n" +
-	"\x14unconfirmed_receipts\x18Z \x03(\v2%.reprise.engine.v1.UnconfirmedReceiptR\x13unconfirmedReceipts\x12Y\n" +
-	"\x14quarantined_requests\x18\xc8\x01 \x03(\v2%.reprise.engine.v1.QuarantinedRequestR\x13quarantinedRequests\"H\n" +
+	"\x14unconfirmed_receipts\x18Z \x03(\v2%.reprise.engine.v1.UnconfirmedReceiptR\x13unconfirmedReceipts\"H\n" +
 	"\x12UnconfirmedReceipt\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\"\x97\x01\n" +
@@ -2740,13 +2730,12 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*programpb.PendingRelease)(nil), // 33: reprise.program.v1.PendingRelease
 	(*programpb.SelectCase)(nil),     // 34: reprise.program.v1.SelectCase
 	(*programpb.Choice)(nil),         // 35: reprise.program.v1.Choice
-	(*QuarantinedRequest)(nil),       // 36: reprise.engine.v1.QuarantinedRequest
-	(*Failure)(nil),                  // 37: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0),     // 38: reprise.program.v1.OperationKind
-	(*FetchState)(nil),               // 39: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),         // 40: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),      // 41: reprise.program.v1.Operation
-	(*MessageContent)(nil),           // 42: reprise.engine.v1.MessageContent
+	(*Failure)(nil),                  // 36: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0),     // 37: reprise.program.v1.OperationKind
+	(*FetchState)(nil),               // 38: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),         // 39: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),      // 40: reprise.program.v1.Operation
+	(*MessageContent)(nil),           // 41: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -2775,23 +2764,22 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	11, // 23: reprise.engine.v1.Transaction.cancelled_fetches:type_name -> reprise.engine.v1.PendingOperation
 	8,  // 24: reprise.engine.v1.Transaction.deadline_extensions:type_name -> reprise.engine.v1.DeadlineExtension
 	7,  // 25: reprise.engine.v1.Transaction.unconfirmed_receipts:type_name -> reprise.engine.v1.UnconfirmedReceipt
-	36, // 26: reprise.engine.v1.Transaction.quarantined_requests:type_name -> reprise.engine.v1.QuarantinedRequest
-	37, // 27: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	37, // 28: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
-	38, // 29: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	39, // 30: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	13, // 31: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	40, // 32: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	41, // 33: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	42, // 34: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	16, // 35: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
-	1,  // 36: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
-	19, // 37: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	36, // 26: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	36, // 27: reprise.engine.v1.Ending.hold_cause:type_name -> reprise.engine.v1.Failure
+	37, // 28: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	38, // 29: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	13, // 30: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	39, // 31: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	40, // 32: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	41, // 33: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	16, // 34: reprise.engine.v1.StoredMessage.retention:type_name -> reprise.engine.v1.MessageRetention
+	1,  // 35: reprise.engine.v1.MessageRetention.cause:type_name -> reprise.engine.v1.RetentionCause
+	19, // 36: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -2805,7 +2793,6 @@ func file_reprise_engine_v1_state_proto_init() {
 	file_reprise_engine_v1_handover_proto_init()
 	file_reprise_engine_v1_log_proto_init()
 	file_reprise_engine_v1_placement_proto_init()
-	file_reprise_engine_v1_quarantine_proto_init()
 	file_reprise_engine_v1_restore_proto_init()
 	file_reprise_engine_v1_upgrade_proto_init()
 	type x struct{}

@@ -685,20 +685,6 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if len(m.QuarantinedRequests) > 0 {
-		for iNdEx := len(m.QuarantinedRequests) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.QuarantinedRequests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xc
-			i--
-			dAtA[i] = 0xc2
-		}
-	}
 	if len(m.MigrationSequences) > 0 {
 		var pksize4 int
 		for _, num := range m.MigrationSequences {
@@ -2352,15 +2338,11 @@ func (m *Transaction) ResetVT() {
 		}
 		f14 := m.RecentRejections[:0]
 		f15 := m.MigrationSequences[:0]
-		for _, mm := range m.QuarantinedRequests {
-			mm.Reset()
-		}
-		f16 := m.QuarantinedRequests[:0]
-		f17 := m.UnreleasedGroups[:0]
+		f16 := m.UnreleasedGroups[:0]
 		for _, mm := range m.PendingReleases {
 			mm.Reset()
 		}
-		f18 := m.PendingReleases[:0]
+		f17 := m.PendingReleases[:0]
 		m.Reset()
 		m.Input = f0
 		m.Record = f1
@@ -2378,9 +2360,8 @@ func (m *Transaction) ResetVT() {
 		m.TopicCursors = f13
 		m.RecentRejections = f14
 		m.MigrationSequences = f15
-		m.QuarantinedRequests = f16
-		m.UnreleasedGroups = f17
-		m.PendingReleases = f18
+		m.UnreleasedGroups = f16
+		m.PendingReleases = f17
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -2857,12 +2838,6 @@ func (m *Transaction) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if len(m.QuarantinedRequests) > 0 {
-		for _, e := range m.QuarantinedRequests {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if len(m.UnreleasedGroups) > 0 {
 		l = 0
@@ -6181,47 +6156,6 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MigrationSequences", wireType)
 			}
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedRequests", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if len(m.QuarantinedRequests) == cap(m.QuarantinedRequests) {
-				m.QuarantinedRequests = append(m.QuarantinedRequests, &QuarantinedRequest{})
-			} else {
-				m.QuarantinedRequests = m.QuarantinedRequests[:len(m.QuarantinedRequests)+1]
-				if m.QuarantinedRequests[len(m.QuarantinedRequests)-1] == nil {
-					m.QuarantinedRequests[len(m.QuarantinedRequests)-1] = &QuarantinedRequest{}
-				}
-			}
-			if err := m.QuarantinedRequests[len(m.QuarantinedRequests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 210:
 			if wireType == 0 {
 				var v uint32
@@ -12149,47 +12083,6 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MigrationSequences", wireType)
 			}
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedRequests", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if len(m.QuarantinedRequests) == cap(m.QuarantinedRequests) {
-				m.QuarantinedRequests = append(m.QuarantinedRequests, &QuarantinedRequest{})
-			} else {
-				m.QuarantinedRequests = m.QuarantinedRequests[:len(m.QuarantinedRequests)+1]
-				if m.QuarantinedRequests[len(m.QuarantinedRequests)-1] == nil {
-					m.QuarantinedRequests[len(m.QuarantinedRequests)-1] = &QuarantinedRequest{}
-				}
-			}
-			if err := m.QuarantinedRequests[len(m.QuarantinedRequests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 210:
 			if wireType == 0 {
 				var v uint32

@@ -1347,9 +1347,7 @@ type ReadReply struct {
 	Values  [][]byte `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
 	Failure string   `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The failure is the client's fault, so a retry is pointless.
-	IsFinal bool `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
-	// With is_final: a key is quarantined.
-	IsDataLoss    bool `protobuf:"varint,6,opt,name=is_data_loss,json=isDataLoss,proto3" json:"is_data_loss,omitempty"`
+	IsFinal       bool `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,13 +1413,6 @@ func (x *ReadReply) GetFailure() string {
 func (x *ReadReply) GetIsFinal() bool {
 	if x != nil {
 		return x.IsFinal
-	}
-	return false
-}
-
-func (x *ReadReply) GetIsDataLoss() bool {
-	if x != nil {
-		return x.IsDataLoss
 	}
 	return false
 }
@@ -1858,15 +1849,13 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\fR\taddresses\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12\"\n" +
-	"\ris_only_group\x18\x04 \x01(\bR\visOnlyGroup\"\xa0\x01\n" +
+	"\ris_only_group\x18\x04 \x01(\bR\visOnlyGroup\"~\n" +
 	"\tReadReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
-	"\bis_final\x18\x05 \x01(\bR\aisFinal\x12 \n" +
-	"\fis_data_loss\x18\x06 \x01(\bR\n" +
-	"isDataLoss\"\x8f\x01\n" +
+	"\bis_final\x18\x05 \x01(\bR\aisFinal\"\x8f\x01\n" +
 	"\x10AttemptReference\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x1a\n" +

@@ -114,12 +114,6 @@ func (s *State) ImportMessage(row *exportpb.Message) {
 	s.messages.EvictRecord(m)
 }
 
-// MarkExplicitTTL corrects an imported message that was accepted at minAcceptTime or later. A grant keeps its timer, which only renews the receipt.
-func (s *State) MarkExplicitTTL(sequence uint64, minAcceptTime int64) {
-	m := s.messages.ModifyRecord(sequence)
-	m.HasDefaultTtl, m.AcceptTime = false, minAcceptTime
-}
-
 // ImportGrant sets the timers of a granted SELECT, whose message has been imported unless it is rejected.
 func (s *State) ImportGrant(p *holds.Participation, h *holds.Hold) {
 	m := s.messages.FindRecord(h.Message)

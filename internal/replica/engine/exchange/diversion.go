@@ -42,7 +42,7 @@ func (s *State) IsListed(transaction core.Reference) bool {
 // divertMessage reports whether message answers an operation of a listed transaction of home, and then stores it.
 func (s *State) divertMessage(home int, message *Message) bool {
 	switch message.Kind {
-	case KindAnswer, KindReturnRequest, KindQuarantined, KindChecked, KindStarted:
+	case KindAnswer, KindReturnRequest, KindChecked, KindStarted:
 	case KindExpired:
 		if message.OperationID == PositionsOperation || message.OperationID == WriteLeaseOperation {
 			return false

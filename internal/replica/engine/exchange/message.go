@@ -64,7 +64,6 @@ const (
 	KindChecked      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECKED
 	KindUnprepare    = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARE
 	KindUnprepared   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_UNPREPARED
-	KindQuarantined  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_QUARANTINED
 	KindHandover     = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_HANDOVER
 	KindResume       = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_RESUME
 )

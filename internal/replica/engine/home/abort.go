@@ -192,8 +192,6 @@ func (s *State) awaitsParentRelease(t *Transaction) bool {
 		len(t.PendingReleases) > 0 && s.participant.AwaitsPredecessor(t.findPendingRelease(s.Group))
 }
 
-const firstVersionWithSentRequests = 5
-
 // addSentRequest is called when pending ends, and the service may have processed it.
 func (t *Transaction) addSentRequest(pending *enginepb.PendingOperation, hasReply bool) {
 	t.SentRequests = append(t.SentRequests, &programpb.SentRequest{
@@ -212,26 +210,6 @@ func (t *Transaction) abandonRequest(pending *enginepb.PendingOperation) {
 func (t *Transaction) abandonReply(id uint32) {
 	for _, sent := range t.SentRequests {
 		sent.HasReply = sent.HasReply && sent.Operation != id
-	}
-}
-
-// deriveSentRequests lists the ended requests of an imported transaction. Their endpoints are not stored.
-func (s *State) deriveSentRequests(t *Transaction) {
-	endpoints := s.catalog.GetConfiguration().GetEndpoints()
-	if len(endpoints) > 0 && !slices.ContainsFunc(endpoints, func(declared *enginepb.EndpointDeclaration) bool { return !declared.ReadOnly }) {
-		return
-	}
-	for _, cancelled := range t.CancelledFetches {
-		t.addSentRequest(cancelled, false)
-	}
-	for reader := wire.NewReader(t.Record); reader.Next(); {
-		choice := progress.DecodeChoice(&reader)
-		// Format version 2 has also recorded a 5xx status as a failure.
-		isUnprocessed := choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED && choice.Number/100 != 5
-		if choice.Kind == progress.OperationFetch && !isUnprocessed {
-			t.addSentRequest(&enginepb.PendingOperation{Id: choice.Operation, FetchId: choice.FetchId},
-				choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK)
-		}
 	}
 }
 

@@ -279,7 +279,7 @@ func (t *Transaction) delaysAbort(pending *enginepb.PendingOperation) bool {
 	case IsFetch(pending):
 		return t.mayAdvance() && !IsFetchBlocked(pending)
 	}
-	return t.mayAdvance() && (pending.Kind == progress.OperationRead || pending.Kind == progress.OperationReserve) && !t.awaitsQuarantinedKey(pending)
+	return t.mayAdvance() && (pending.Kind == progress.OperationRead || pending.Kind == progress.OperationReserve)
 }
 
 // CancellationWaits is what a pending cancellation waits for.

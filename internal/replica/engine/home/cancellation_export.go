@@ -1,7 +1,6 @@
 package home
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -10,9 +9,6 @@ import (
 )
 
 // A cancellation keeps its cuts through a move and a conversion, which only repeat its unfinished checks.
-
-// FirstVersionWithCuts is the first format version that exports more of a cancellation than its time.
-const FirstVersionWithCuts = 6
 
 // exportCancellation returns nil for nil.
 func exportCancellation(c *enginepb.Cancellation) *exportpb.Cancellation {
@@ -53,18 +49,6 @@ func (s *State) importCancellation(t *Transaction, row *exportpb.Cancellation) {
 	}
 	t.Cancellation = c
 	s.Root.CancellationCount++
-	s.scheduleChecks(t)
-}
-
-// deriveCancellation restores the cancellation that a client has requested at requestTime, or that a missed deadline has begun.
-// The times of one log order it among the messages of this group. The other owners learn of it anew.
-func (s *State) deriveCancellation(t *Transaction, requestTime int64, findCut func(time int64) *enginepb.GroupCut) {
-	if requestTime == 0 && !s.isBoundByDeadline(t) {
-		return
-	}
-	startTime := cmp.Or(requestTime, t.MissedDeadline)
-	s.createCancellation(t, startTime, findCut(startTime))
-	t.Cancellation.IsRequested = requestTime != 0
 	s.scheduleChecks(t)
 }
 

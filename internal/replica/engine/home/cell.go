@@ -44,7 +44,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 		t.RetentionStartTime != 0 || t.RetentionEndTime != 0 || t.AncestorStartTime != 0 || len(t.FollowUpReservations) > 0 ||
 		len(t.SentRequests)+len(t.ParentAbort)+len(t.Annotations)+len(t.UnreleasedGroups)+len(t.PendingReleases) > 0 || t.AwaitsArchivedAbort
 	hasExtension = hasExtension || t.UndoneAbortBackupId != ""
-	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.QuarantinedRequests)+len(t.MigrationSequences) > 0
+	hasExtension = hasExtension || len(t.TopicCursors)+len(t.RecentRejections)+len(t.MigrationSequences) > 0
 	flags := tables.EncodeFlag(transactionIsRunnable, t.Runnable) |
 		tables.EncodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
 		tables.EncodeFlag(transactionUsesFetchIDs, t.UsesFetchIds) |
@@ -80,7 +80,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 			CancelledFetches: t.CancelledFetches, Annotations: t.Annotations, AwaitsArchivedAbort: t.AwaitsArchivedAbort,
 			DeadlineExtensions: t.DeadlineExtensions, UnconfirmedReceipts: t.UnconfirmedReceipts, PendingReleases: t.PendingReleases,
 			ForbidsAbort: t.ForbidsAbort, Cancellation: t.Cancellation, SentRequests: t.SentRequests, UndoneAbortBackupId: t.UndoneAbortBackupId,
-			MissedDeadline: t.MissedDeadline, FollowUp: t.FollowUp, ParentAbort: t.ParentAbort, QuarantinedRequests: t.QuarantinedRequests,
+			MissedDeadline: t.MissedDeadline, FollowUp: t.FollowUp, ParentAbort: t.ParentAbort,
 		})
 	}
 	return t.local.AppendFields(tables.AppendNumber(buffer, t.local.Home))
@@ -120,7 +120,7 @@ func (t *Transaction) DecodeCell(content []byte) {
 		t.UndoneAbortBackupId = extension.UndoneAbortBackupId
 		t.MissedDeadline, t.FollowUp, t.ParentAbort = extension.MissedDeadline, extension.FollowUp, extension.ParentAbort
 		t.TopicCursors, t.RecentRejections, t.Annotations = extension.TopicCursors, extension.RecentRejections, extension.Annotations
-		t.QuarantinedRequests, t.MigrationSequences, t.PendingReleases = extension.QuarantinedRequests, extension.MigrationSequences, extension.PendingReleases
+		t.MigrationSequences, t.PendingReleases = extension.MigrationSequences, extension.PendingReleases
 		t.StoppedTimers, t.RejectedOperations, t.UnreleasedGroups = extension.StoppedTimers, extension.RejectedOperations, extension.UnreleasedGroups
 		t.RetentionStartTime, t.RetentionEndTime, t.AncestorStartTime = extension.RetentionStartTime, extension.RetentionEndTime, extension.AncestorStartTime
 		t.DeadlineExtensions, t.ScanNumber, t.FollowUpReservations = extension.DeadlineExtensions, extension.ScanNumber, extension.FollowUpReservations

@@ -55,7 +55,7 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 	}
 	byteCount := len(t.Input) + len(t.Record) + len(t.Annotations) + core.ExportRowBytes*len(row.Holds)
 	for _, pending := range t.Pending {
-		if e.Shards == nil && (pending.Kind == progress.OperationReserve || pending.Kind == progress.OperationRead) && !t.awaitsQuarantinedKey(pending) {
+		if e.Shards == nil && (pending.Kind == progress.OperationReserve || pending.Kind == progress.OperationRead) {
 			e.RecordError(fmt.Errorf("operation %d of transaction %q awaits an answer, expected a settled one", pending.Id, t.Id))
 		}
 		row.Pending, byteCount = append(row.Pending, exportPending(pending)), byteCount+len(pending.Body)
@@ -70,11 +70,6 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 	}
 	for _, receipt := range t.UnconfirmedReceipts {
 		row.UnconfirmedReceipts = append(row.UnconfirmedReceipts, &exportpb.UnconfirmedReceipt{Operation: receipt.Operation, Owner: receipt.Owner})
-	}
-	for _, r := range t.QuarantinedRequests {
-		row.QuarantinedRequests = append(row.QuarantinedRequests, &exportpb.QuarantinedRequest{
-			Operation: r.Operation, Address: r.Address, Amount: r.Amount, IsExclusive: r.IsExclusive, Timeout: r.Timeout,
-		})
 	}
 	core.AddRow(e, &e.Batch.Transactions, row, byteCount)
 }

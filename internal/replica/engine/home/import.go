@@ -4,7 +4,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
@@ -25,18 +24,14 @@ func (s *State) PrefetchImport(rows []*exportpb.Transaction) {
 	s.PrefetchRecords()
 }
 
-// ImportTransaction adds a transaction from an export of formatVersion, with its holds and timers. findCut returns the position of
-// this group at a time, for a formatVersion below FirstVersionWithCuts.
-func (s *State) ImportTransaction(row *exportpb.Transaction, formatVersion uint32, findCut func(time int64) *enginepb.GroupCut) {
-	t := s.importTransaction(row, formatVersion)
-	if formatVersion < FirstVersionWithCuts {
-		s.deriveCancellation(t, row.CancellationRequestTime, findCut)
-	}
+// ImportTransaction adds a transaction from an export, with its holds and timers.
+func (s *State) ImportTransaction(row *exportpb.Transaction) {
+	t := s.importTransaction(row)
 	s.participant.IndexHolds(&t.local)
 	s.transactions.EvictRecord(t)
 }
 
-func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint32) *Transaction {
+func (s *State) importTransaction(row *exportpb.Transaction) *Transaction {
 	if s.catalog.GetDeployment(row.Deployment) == nil {
 		s.FailAssertion("transaction %q has the unknown deployment %d", row.Id, row.Deployment)
 	}
@@ -47,31 +42,22 @@ func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint3
 	t.OperationCount, t.Participants, t.RejectedOperations = row.OperationCount, row.Participants, row.RejectedOperations
 	t.CancellationCount, t.CancellationHash = row.CancellationCount, row.CancellationHash
 	t.CancellationDisabled, t.RecentRejections = row.CancellationDisabled, row.RecentRejections
-	t.advanceTopicCursors(row.TopicCursors...) // Format version 5 has not sorted them.
+	t.TopicCursors = row.TopicCursors
 	t.MigrationSequences, t.RetentionStartTime, t.RetentionEndTime = row.MigrationSequences, row.RetentionStartTime, row.RetentionEndTime
 	t.AncestorStartTime, t.UnconsumedAnswerCount = row.AncestorStartTime, row.UnconsumedAnswerCount
 	if row.EarliestDeadline != 0 { // Without a sequence, the extension precedes every scan.
 		t.DeadlineExtensions = []*enginepb.DeadlineExtension{{PreviousDeadline: row.EarliestDeadline, WasOverdueAfterRestore: true}}
 	}
 	s.catalog.CountTransaction(&t.Transaction, 1)
-	if row.IsHeldAfterPanic || row.MayHaveReadDamagedKey {
+	if row.IsHeldAfterPanic {
 		s.importHeldState(t, row)
 	}
 	s.importAbortState(t, row)
-	for _, r := range row.QuarantinedRequests {
-		s.addQuarantinedRequest(t, &enginepb.QuarantinedRequest{Operation: r.Operation, Address: r.Address, Amount: r.Amount, IsExclusive: r.IsExclusive, Timeout: r.Timeout})
-	}
 	for _, pending := range row.Pending {
 		s.importPending(t, pending)
 	}
 	for _, cancelled := range row.CancelledFetches {
 		t.CancelledFetches = append(t.CancelledFetches, &enginepb.PendingOperation{Id: cancelled.Id, FetchId: cancelled.FetchId})
-	}
-	if t.IsHeld() && !t.Ending.HasReturned {
-		t.countIssuedOperations()
-	}
-	if formatVersion < firstVersionWithSentRequests {
-		s.deriveSentRequests(t)
 	}
 	for timer := range t.visitTimers {
 		s.timers.Insert(timer)
@@ -92,22 +78,7 @@ func (s *State) importHeldState(t *Transaction, row *exportpb.Transaction) {
 		t.Ending.HoldCause = &enginepb.Failure{Code: row.HoldCode, Message: row.HoldMessage}
 	}
 	if row.MayHaveReadDamagedKey {
-		if t.Ending.Diagnostic != sourceAbortDiagnostic {
-			t.Ending.Diagnostic = quarantineDiagnostic
-		}
 		s.markQuarantined(t)
-	}
-}
-
-// countIssuedOperations includes the first operations of a step that format version 5 has held halfway, so that none is issued again.
-func (t *Transaction) countIssuedOperations() {
-	for _, pending := range t.Pending {
-		t.OperationCount = max(t.OperationCount, progress.GetOperationID(pending.Id)+1)
-	}
-	for reader := wire.NewReader(t.Record); reader.Next(); {
-		if choice := progress.DecodeChoice(&reader); !choice.IsMarker() {
-			t.OperationCount = max(t.OperationCount, choice.Operation+1)
-		}
 	}
 }
 
@@ -151,30 +122,16 @@ func (s *State) importWaits(t *Transaction, row *exportpb.Transaction) {
 // importFetch treats a claim like one of a leader that has crashed.
 func (s *State) importFetch(pending *enginepb.PendingOperation, row *exportpb.PendingOperation) {
 	pending.Endpoint, pending.Body, pending.FetchId, pending.FetchTimeout = row.Endpoint, row.Body, row.FetchId, row.FetchTimeout
-	declared := s.catalog.FindEndpoint(row.Endpoint)
-	state := &enginepb.FetchState{IsReadOnly: declared.GetReadOnly(), WasIdempotent: declared.GetIdempotent()}
-	pending.Fetch = state
-	if fetch := row.Fetch; fetch != nil {
-		state.FirstSendTime, state.RetryTime, state.DecodesReply = fetch.FirstSendTime, fetch.RetryTime, fetch.DecodesReply
-	} else if row.IsClaimed || declared == nil || declared.Idempotent {
-		state.FirstSendTime = s.getSendTime() // Format version 2 has no trace of attempts to an idempotent endpoint.
+	fetch := row.Fetch
+	pending.Claimed, pending.Fetch = row.IsClaimed, &enginepb.FetchState{
+		FirstSendTime: fetch.FirstSendTime, RetryTime: fetch.RetryTime, DecodesReply: fetch.DecodesReply,
+		MayBeProcessed: fetch.GetMayBeProcessed(), HasFailed: fetch.HasFailed, IsReadOnly: fetch.IsReadOnly, WasIdempotent: fetch.WasIdempotent,
+		SendCallId: fetch.SendCallId, KeyHasDigest: fetch.KeyHasDigest, KeyReplacementCount: fetch.KeyReplacementCount,
 	}
-	if reply := row.Fetch.GetUnverifiedReply(); reply != nil {
-		state.UnverifiedReply = &enginepb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers}
+	if reply := fetch.UnverifiedReply; reply != nil {
+		pending.Fetch.UnverifiedReply = &enginepb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers}
 	}
-	if fetch := row.Fetch; fetch != nil && fetch.MayBeProcessed != nil {
-		pending.Claimed, state.MayBeProcessed, state.HasFailed = row.IsClaimed, *fetch.MayBeProcessed, fetch.HasFailed
-		state.IsReadOnly, state.WasIdempotent, state.SendCallId = fetch.IsReadOnly, fetch.WasIdempotent, fetch.SendCallId
-		state.KeyHasDigest, state.KeyReplacementCount = fetch.KeyHasDigest, fetch.KeyReplacementCount
-		if hold := fetch.Hold; hold != nil {
-			state.Hold = &enginepb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay}
-		}
-		return
+	if hold := fetch.Hold; hold != nil {
+		pending.Fetch.Hold = &enginepb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay}
 	}
-	if state.IsReadOnly {
-		state.FirstSendTime = 0
-		return
-	}
-	pending.Claimed = row.IsClaimed && state.UnverifiedReply == nil
-	state.MayBeProcessed = !pending.Claimed && state.FirstSendTime != 0
 }

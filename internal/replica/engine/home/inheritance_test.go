@@ -91,7 +91,6 @@ var transactionFieldRules = map[protoreflect.Name]fieldRules{
 	"rejected_operations":     {},
 	"recent_rejections":       {},
 	"unconfirmed_receipts":    {},
-	"quarantined_requests":    {},
 }
 
 func TestEveryFieldHasRulesForStagesFollowUpsAndMoves(t *testing.T) {

@@ -1,26 +1,11 @@
 package home
 
 import (
-	"bytes"
-	"cmp"
 	"math"
-	"slices"
 	"strings"
-	"time"
-
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
-	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
-	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
-const (
-	QuarantineRetryInterval = time.Second
-
-	quarantineDiagnostic  = "a read of a value that an earlier release may have damaged; see 'reprise quarantine --help'"
-	sourceAbortDiagnostic = "an abort in the source cluster of a restore, so a client may have replaced it; see 'reprise quarantine --help'"
-)
+const sourceAbortDiagnostic = "an abort in the source cluster of a restore, so a client may have replaced it; see 'reprise quarantine --help'"
 
 func (t *Transaction) isQuarantined() bool { return t.Ending.GetIsQuarantined() }
 
@@ -41,60 +26,6 @@ func (s *State) quarantineUndoneAbort(t *Transaction) bool {
 	s.holdTransaction(t, nil, sourceAbortDiagnostic)
 	s.markQuarantined(t)
 	return true
-}
-
-// HandleQuarantined stores a request that its owner has returned.
-func (s *State) HandleQuarantined(message *exchange.Message) {
-	requested := message.Request
-	if t, pending := s.expireOrModifyPending(message.Transaction, requested.ID); pending != nil {
-		s.addQuarantinedRequest(t, &enginepb.QuarantinedRequest{
-			Operation: requested.ID, Address: bytes.Clone(requested.Address), Amount: requested.Amount,
-			IsExclusive: requested.Exclusive, Timeout: message.Timeout,
-		})
-		s.scheduleReview(t)
-	}
-}
-
-func (s *State) addQuarantinedRequest(t *Transaction, returned *enginepb.QuarantinedRequest) {
-	index, _ := t.searchQuarantinedRequests(returned.Operation)
-	t.QuarantinedRequests = slices.Insert(t.QuarantinedRequests, index, returned)
-	s.timers.Insert(timers.New(s.Root.Time+QuarantineRetryInterval.Microseconds(), timers.QuarantinedRequest, returned.Operation, t.Number))
-}
-
-func (t *Transaction) searchQuarantinedRequests(operationID uint32) (index int, exists bool) {
-	return slices.BinarySearchFunc(t.QuarantinedRequests, operationID,
-		func(returned *enginepb.QuarantinedRequest, id uint32) int { return cmp.Compare(returned.Operation, id) })
-}
-
-func (t *Transaction) awaitsQuarantinedKey(pending *enginepb.PendingOperation) bool {
-	_, exists := t.searchQuarantinedRequests(pending.Id)
-	return exists
-}
-
-// RepeatQuarantinedRequest is called when a timers.QuarantinedRequest has fired.
-func (s *State) RepeatQuarantinedRequest(number uint64, operationID uint32) {
-	t, pending := s.expireOrModifyPending(number, operationID)
-	if t == nil {
-		return
-	}
-	index, _ := t.searchQuarantinedRequests(operationID)
-	returned := t.QuarantinedRequests[index]
-	if s.IsMoving(keyspace.GetShard(returned.Address)) {
-		s.timers.Postpone(timers.New(0, timers.QuarantinedRequest, operationID, number))
-		return
-	}
-	t.QuarantinedRequests = slices.Delete(t.QuarantinedRequests, index, index+1)
-	if pending == nil {
-		return
-	}
-	if returned.Timeout != 0 {
-		timeout := s.NewDueTime(returned.Timeout)
-		pending.TimeoutTime, pending.MonotonicTimeoutTime = timeout.Time, timeout.MonotonicTime
-	}
-	pending.Groups = pending.Groups[:0]
-	s.sendRequest(t, pending, s.GetOwner(returned.Address), &progress.Request{
-		ID: operationID, Kind: pending.Kind, Address: returned.Address, Amount: returned.Amount, Exclusive: returned.IsExclusive,
-	}, nil)
 }
 
 // GetQuarantinedTransactionCount returns the number of quarantined transactions.

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
@@ -70,7 +69,7 @@ func (s *State) removeTransaction(t *Transaction) {
 func (s *State) AdoptTransaction(row *exportpb.Transaction) *holds.Participation {
 	holdRows := row.Holds
 	row.Holds = nil
-	t := s.importTransaction(row, formatversion.Latest)
+	t := s.importTransaction(row)
 	row.Holds = holdRows
 	if t.UndoneAbortBackupId != "" && t.UndoneAbortBackupId == s.Root.Restoration.GetBackupId() {
 		s.restoration.DeleteSourceAbort(t.Id)

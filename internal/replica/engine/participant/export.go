@@ -1,50 +1,15 @@
 package participant
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
-	"github.com/gendry-freight/reprise/internal/replica/engine/accounts"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 )
 
-// ExportQuarantinedKeys adds the quarantined keys in the order of their numbers.
-func (s *State) ExportQuarantinedKeys(e *core.Exporter) {
-	var numbers []uint64
-	for _, address := range s.quarantinedByShard.ListAddresses(e.ListShards()) {
-		number, _, _ := s.findQuarantinedKey(address)
-		numbers = append(numbers, number)
-	}
-	slices.Sort(numbers)
-	for _, number := range numbers {
-		address, amount, _ := s.SeekQuarantinedKey(number)
-		core.AddRow(e, &e.Batch.QuarantinedKeys, &exportpb.QuarantinedKey{Address: address, InitialAmount: &amount}, len(address))
-	}
-}
-
 // ImportValue stores a counter or a map entry.
 func (s *State) ImportValue(row *exportpb.Value) {
 	s.Data.Put(row.Address, s.accounts.EncodeRow(row))
-	if row.Amount < 0 {
-		s.coverReservations(s.accounts.GetAccount(row.Address))
-	}
-}
-
-// ImportQuarantinedKey follows the value of its key.
-func (s *State) ImportQuarantinedKey(row *exportpb.QuarantinedKey) {
-	s.quarantineKey(row.Address, *cmp.Or(row.InitialAmount, &s.accounts.GetAccount(row.Address).Amount))
-}
-
-// coverReservations raises and quarantines a counter that is negative or below its reservations. Format version 2 has
-// accepted such changes from a worker without the SDK.
-func (s *State) coverReservations(a *accounts.Account) {
-	if a.Amount < a.Reserved {
-		a.Amount = a.Reserved
-		s.quarantineKey(a.Address, a.Amount)
-	}
 }
 
 // ImportParticipation adds the holds of another group's transaction.
@@ -59,10 +24,6 @@ func (s *State) ImportParticipation(row *exportpb.Participation) {
 // ImportHolds adds grants and waiters to p. IndexHolds must follow.
 func (s *State) ImportHolds(p *holds.Participation, rows []*exportpb.Hold) {
 	for _, row := range rows {
-		if row.Position != 0 && s.IsKeyQuarantined(row.Address) {
-			s.returnQuarantinedRequest(p, holds.ImportRequest(row), core.DueTime{Time: row.TimeoutTime})
-			continue
-		}
 		if h := insertImportedHold(p, row); h.Position == 0 {
 			s.importGrant(p, h)
 		} else {
@@ -86,16 +47,13 @@ func (s *State) importGrant(p *holds.Participation, h *holds.Hold) {
 	case h.Kind == progress.OperationLock:
 		s.lock.AddLockHold(p, h)
 	case h.IsReservation():
-		a := s.accounts.GetAccount(h.Address)
-		a.Reserved += h.Amount
-		s.coverReservations(a)
+		s.accounts.GetAccount(h.Address).Reserved += h.Amount
 	case h.Kind == progress.OperationSelect:
 		s.channel.ImportGrant(p, h)
 	}
 }
 
-// importWaiter leaves the index of a SELECT to IndexHolds. Format 4 has the times of a wait only on the clock of its home, so
-// they serve as the owner's.
+// importWaiter leaves the index of a SELECT to IndexHolds.
 func (s *State) importWaiter(p *holds.Participation, h *holds.Hold, row *exportpb.Hold) {
 	timeout := core.DueTime{Time: row.TimeoutTime, MonotonicTime: row.TimeoutMonotonicTime}
 	if p.Transaction != nil && (timeout.Time == 0 || timeout.Time > s.GetTimerTime()) {

@@ -10,10 +10,6 @@ import (
 // HandleRequest creates a hold. It becomes part of p when it starts to wait or is granted. Here and in the
 // functions for messages, cases are the decoded ones of the request. issueTime is zero for a transaction of this group.
 func (s *State) HandleRequest(p *holds.Participation, requested *progress.Request, cases []progress.SelectCase, timeout core.DueTime, deadlineTime, issueTime int64) {
-	if s.IsKeyQuarantined(requested.Address) {
-		s.returnQuarantinedRequest(p, *requested, timeout)
-		return
-	}
 	h := p.AllocateHold()
 	h.Request = *requested
 	if !h.IsWait() {

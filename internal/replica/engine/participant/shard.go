@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -169,9 +168,6 @@ func (s *State) RemoveShards(shards *keyspace.ShardSet) {
 	}
 	s.channel.RemoveShards(list)
 	s.children.RemoveShards(list)
-	for _, address := range s.quarantinedByShard.ListAddresses(list) {
-		s.ReleaseQuarantinedKey(&enginepb.QuarantineRelease{Address: address, KeepsValue: true})
-	}
 }
 
 // DeleteIdleParticipations is called when this group has lost its last shard. No running transaction sends it an outcome then.

@@ -4,7 +4,6 @@
 // Invariants:
 //   - A prepare promises that its effects can be applied, so a COMMIT cannot fail. Its timestamp is at most the clock.
 //   - An account is retained once for each waiter and effect on it, and lists exactly the prepares that affect it.
-//   - No request reaches a quarantined key.
 //
 // A request carries its timeout and the time until its deadline as durations. The owner runs both timers, and answers
 // once. Each grant compares the timeout with the time since which the message or lock has been available, so the order of
@@ -51,12 +50,6 @@ type State struct {
 	prepares tables.Set[prepareRow]
 	// lastWrites maps an address to the timestamp of its value, as a word, and the ID of its writer; see applyWrite.
 	lastWrites memory.Table
-	// quarantinedKeys maps an address to its number and its amount at the import, as two words, and quarantinedAddresses maps
-	// that number to the address. The numbers come from Root.sequence.
-	quarantinedKeys      memory.Table
-	quarantinedAddresses tables.NumberMap
-	quarantinedNumbers   tables.Set[uint64]
-	quarantinedByShard   tables.AddressIndex
 }
 
 // Config has what the role uses.
@@ -83,9 +76,6 @@ func NewState(config Config, registry *tables.Registry) *State {
 	}
 	registry.AddStored("participant.prepares", &s.prepares)
 	registry.AddStored("participant.lastWrites", &s.lastWrites)
-	registry.AddStored("participant.quarantinedKeys", &s.quarantinedKeys)
-	registry.AddStored("participant.quarantinedAddresses", &s.quarantinedAddresses)
-	registry.AddStored("participant.quarantinedNumbers", &s.quarantinedNumbers)
 	return s
 }
 
@@ -144,7 +134,6 @@ func (s *State) getMarkSequence(p *holds.Participation) uint64 {
 // BuildIndexes derives those of the owner's roles from a snapshot, apart from the holds of this group's transactions.
 func (s *State) BuildIndexes() {
 	s.holds.BuildIndexes(s.AddIndexPrefetch, s.IndexHolds)
-	s.quarantinedKeys.Scan(func(address, _ []byte) { s.quarantinedByShard.Update(tables.Insert, address) })
 	s.channel.BuildIndexes()
 	s.children.BuildIndexes()
 }

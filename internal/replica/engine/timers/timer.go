@@ -73,7 +73,6 @@ const (
 	Deferral      Kind = 62 // The end of the time in which a withdrawable grant defers timeouts, by reference.
 
 	ImportedCancellation Kind = 40 // The repetition of the checks of a cancellation, after an import or a move.
-	QuarantinedRequest   Kind = 41 // The repetition of a transaction's request for a quarantined key.
 	Check                Kind = 80 // The repetition of a check of a cancellation.
 
 	Sleep         Kind = 90 // The end of a sleep that is its transaction's only operation.
