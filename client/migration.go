@@ -21,8 +21,8 @@ type MigrateOptions struct {
 	// Activation, unless nil, first activates the target. A deployment that would drop a field of the target's maps is
 	// paused until the end, and the activation then requires that every open transaction replays.
 	Activation *ActivateOptions
-	// UnchangedTypes declares that the target has the same types, with the same decoding and Validate methods, as the
-	// deployments of the first three SDKs, which report no types. Without it, no transaction that has read a value moves from or to those.
+	// UnchangedTypes declares that the target has the same types and methods as the deployments of the first three SDKs. Only
+	// a bridge runs those, and needs it; see docs/upgrade.md.
 	UnchangedTypes bool
 	// MaxFailures limits MigrationReport.Failures. Zero selects 100.
 	MaxFailures int

@@ -8,7 +8,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/program/readingcheck"
-	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
 
 // Migrate moves an open or held transaction to the version of the latest [Cluster.Deploy], by the rules of
@@ -61,10 +60,5 @@ func (x *Transaction) TryMigrate() error {
 }
 
 func (c *Cluster) adaptDeployment(number uint32) readingcheck.Deployment {
-	return readingcheck.Deployment{
-		ProtocolVersion: protocol.Version,
-		Execute: func(task *programpb.Task, done func(*programpb.TaskResult)) {
-			done(c.runtimes[number-1].Execute(task))
-		},
-	}
+	return func(task *programpb.Task, done func(*programpb.TaskResult)) { done(c.runtimes[number-1].Execute(task)) }
 }

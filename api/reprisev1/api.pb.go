@@ -3302,8 +3302,8 @@ type MigrateTransactionsRequest struct {
 	DryRun bool   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// The cursor of the previous response, or empty for the first chunk.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Declares that the target has the same types, with the same decoding and Validate methods, as the deployments of
-	// the first three SDKs, which report no types. Without it, no transaction that has read a value moves from or to those.
+	// Declares that the target has the same types and methods as the deployments of the first three SDKs. Only a bridge
+	// runs those, and reads this field.
 	UnchangedTypes bool `protobuf:"varint,5,opt,name=unchanged_types,json=unchangedTypes,proto3" json:"unchanged_types,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

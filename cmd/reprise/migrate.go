@@ -49,7 +49,7 @@ func newMigrateCommand(flags *clusterFlags) *cobra.Command {
 
 func (f *migrationFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "report which open transactions would not replay; activate nothing and move none")
-	flags.BoolVar(&f.hasUnchangedTypes, "unchanged-types", false, "declare a rebuild of unchanged source, so that transactions of the first three SDKs can move")
+	flags.BoolVar(&f.hasUnchangedTypes, "unchanged-types", false, "on a bridge: declare a rebuild of unchanged source, so that transactions of the first three SDKs can move")
 	flags.IntVar(&f.maxFailures, "max-failures", 20, "list at most `COUNT` transactions that do not replay")
 }
 

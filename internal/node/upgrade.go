@@ -37,9 +37,14 @@ func (s upgradeService) GetNodeVersion(context.Context, *reprisev1.GetNodeVersio
 	}, nil
 }
 
-func (s upgradeService) GetUpgradeStatus(ctx context.Context, _ *reprisev1.GetUpgradeStatusRequest) (*reprisev1.UpgradeStatus, error) {
+func (s upgradeService) GetUpgradeStatus(ctx context.Context, request *reprisev1.GetUpgradeStatusRequest) (*reprisev1.UpgradeStatus, error) {
 	if s.config.Successor == "" {
-		return &reprisev1.UpgradeStatus{MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: s.getActiveFormatVersion(), Commit: s.upgradeCommit}, nil
+		status := &reprisev1.UpgradeStatus{MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: s.getActiveFormatVersion(), Commit: s.upgradeCommit}
+		if status.Commit != nil && request.GetFormatVersion() == 0 {
+			// The caller has missed two upgrades, and accepts only a commit of the first. No state matches this one, so it rebuilds itself.
+			status.Commit = &reprisev1.UpgradeCommit{ClusterId: status.Commit.ClusterId, ConvertedHashes: []uint64{formatversion.TagConvertedHash(0, formatversion.Previous)}}
+		}
+		return status, nil
 	}
 	if converted := s.upgrade.conversion.Load(); converted != nil && converted.status != nil {
 		return s.describeUpgrade(*converted.status), nil
@@ -51,7 +56,7 @@ func (s upgradeService) GetUpgradeStatus(ctx context.Context, _ *reprisev1.GetUp
 // AdvanceUpgrade changes nothing without a successor, and then answers only once this node serves.
 func (s upgradeService) AdvanceUpgrade(ctx context.Context, request *reprisev1.AdvanceUpgradeRequest) (*reprisev1.UpgradeStatus, error) {
 	if s.config.Successor == "" {
-		status, _ := s.GetUpgradeStatus(ctx, nil)
+		status, _ := s.GetUpgradeStatus(ctx, &reprisev1.GetUpgradeStatusRequest{FormatVersion: formatversion.Latest})
 		return server.EncodeResult(callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.UpgradeStatus, *reprisev1.Error)) {
 			done(status, rpc.ToAPIError(r.CheckServing()))
 		}))

@@ -16,8 +16,10 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/admin/audit"
 	"github.com/gendry-freight/reprise/internal/auth/token"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -112,11 +114,29 @@ func verifyFixture(t *testing.T, path string) {
 // verifyDataDirectories starts the nodes without their markers, as after a power cut, so no boot ID is involved.
 func verifyDataDirectories(w *workspace, stored *manifest) {
 	cluster := w.startCluster(clusterName, priceAtOpening, 0)
-	cluster.upgradeFormat()
-	cluster.runSteps(stored.ClusterChecks)
+	cluster.raiseToPreviousFormat(w.formatVersion)
+	cluster.upgradeAndRunChecks(stored.ClusterChecks)
 	cluster.verifyClock(stored.CreationTime.Add(fixtureAge))
 	cluster.verifyRevocations()
 	cluster.verifyNodesKeptTheirData()
+}
+
+// upgradeAndRunChecks upgrades as early as it can. The transactions of an unsupported SDK first need the migration among checks,
+// because some are held. The finished ones are then checked a second time.
+func (c *runningCluster) upgradeAndRunChecks(checks []step) {
+	if c.formatVersion < firstSupportedSDK {
+		c.requireRefusalOfEarlierSDK()
+		index := slices.IndexFunc(checks, func(check step) bool { return check.Migrate != nil })
+		c.requireNoError(buildPresent(c.ctx, c.getPath(presentWorkerName), workerPackage, "-trimpath"))
+		checks[index].Migrate.Launcher = strings.ReplaceAll(checks[index].Migrate.Launcher, workerName, presentWorkerName)
+		c.runSteps(checks[:index+1])
+		finished := slices.DeleteFunc(slices.Clone(checks[:index]), func(check step) bool {
+			return check.Transaction == nil || check.Transaction.Status == client.StatusOpen
+		})
+		checks = append(finished, checks[index+1:]...)
+	}
+	c.upgradeFormat()
+	c.runSteps(checks)
 }
 
 // verifyClock proves that the fixture's deadlines are measured by the shifted date, whatever today's is.
@@ -175,11 +195,11 @@ func (c *runningCluster) checkHealth() error {
 
 func verifyBackup(w *workspace, stored *manifest) {
 	const restoredName = "restored"
-	w.runReprise("backup", "verify", backupName)
-	w.runReprise("restore", "dev", backupName, "--data-dir", restoredName)
+	w.runOnStoredData(w.formatVersion, "backup", "verify", backupName)
+	w.runOnStoredData(w.formatVersion, "restore", "dev", backupName, "--data-dir", restoredName)
 	cluster := w.startCluster(restoredName, priceAtOpening, 365*24*time.Hour) // That exceeds the backup's age.
 	w.runReprise("restore", "resume", cluster.getAddressFlag())
-	cluster.runSteps(stored.BackupChecks)
+	cluster.upgradeAndRunChecks(stored.BackupChecks)
 	cluster.verifyNodesKeptTheirData()
 }
 
@@ -193,6 +213,12 @@ func verifyAuditFile(w *workspace, stored *manifest) {
 	checks, err := audit.VerifyWithExecutable(w.ctx, file, w.readFile(launcherName), audit.Trust{
 		Hash: stored.AuditHash, Verifiers: map[string]*signing.Verifier{"prices": verifier},
 	})
+	if w.formatVersion < firstSupportedSDK { // TestBridgePassesItsOwnTests verifies this file.
+		if text := fmt.Sprint(checks, err); !strings.Contains(text, buildinfo.Bridge6.Name+" verify") {
+			w.Errorf("the result is %s, expected a refusal that names the bridge", text)
+		}
+		return
+	}
 	w.requireNoError(err)
 	for _, name := range []string{"executable", "hash", "summary", "outcome", "replay", "signature"} {
 		if index := slices.IndexFunc(checks, func(check audit.Check) bool { return check.Name == name }); index < 0 || checks[index].Failed {

@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -350,7 +351,7 @@ var releaseCases = []releaseCase{
 		name: "cancellations",
 		setup: func(r *caseRun) {
 			r.suspendScript("@disabled", "disable-cancellation; select channel:#go", "message")
-			r.suspendScript("@held", "set %k a; hold", "migration")
+			r.suspendScript("@held", "set %k a; hold", map[bool]string{true: "migration", false: "sleep"}[r.rebuiltPausedDeployment == ""])
 			r.suspendScript("@successor", "append %k b", "lock")
 		},
 		resume: func(r *caseRun) {
@@ -450,7 +451,7 @@ func (r *caseRun) resumeDeployment() {
 	r.sendMessage("#suspended", "late")
 	r.requireWait("@due", "pause")
 	r.requireWait("@suspended", "pause")
-	_, err := r.client.ResumeDeployment(r.ctx, r.recording.PausedDeployment)
+	_, err := r.client.ResumeDeployment(r.ctx, cmp.Or(r.rebuiltPausedDeployment, r.recording.PausedDeployment))
 	r.requireNoError(err)
 	r.requireOutcome("@due", "early paid")
 	r.requireOutcome("@suspended", "late paid")

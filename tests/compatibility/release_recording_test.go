@@ -28,7 +28,11 @@ const (
 	recordingName    = "recording.json"
 	scriptName       = "script"
 	pausedScriptName = "paused-script"
+	// rebuildSuffix follows the names of the scripts that have the present SDK instead of an unsupported one.
+	rebuildSuffix = "-rebuilt"
 )
+
+const scriptPackage = "tests/compatibility/testdata/script"
 
 // outcomeTimeout exceeds the longest delay between the attempts of a request.
 const outcomeTimeout = time.Minute
@@ -55,7 +59,9 @@ type scriptCluster struct {
 	isRestored bool
 	// isReference is set while the earlier release finishes its own transactions.
 	isReference bool
-	// upgradeEndTime is zero for a restored cluster.
+	// rebuiltPausedDeployment is set once the transactions have migrated to rebuilds.
+	rebuiltPausedDeployment string
+	// upgradeEndTime is when the cluster has reached the previous format version. It is zero for a restored cluster.
 	upgradeEndTime time.Time
 }
 
@@ -142,8 +148,13 @@ func (w *workspace) recordRelease(release previousrelease.Release, formatVersion
 	builds.Go(func() error { return release.Build(w.Context(), w.getPath("reprise"), "cmd/reprise", "-ldflags=-s") })
 	for _, name := range []string{scriptName, pausedScriptName} {
 		builds.Go(func() error {
-			return release.Build(w.Context(), w.getPath(name), "tests/compatibility/testdata/script", "-ldflags=-s -X main.programName="+name)
+			return release.Build(w.Context(), w.getPath(name), scriptPackage, "-ldflags=-s -X main.programName="+name)
 		})
+		if formatVersion < firstSupportedSDK {
+			builds.Go(func() error {
+				return buildPresent(w.Context(), w.getPath(name+rebuildSuffix), scriptPackage, "-ldflags=-s -X main.isFixed=true -X main.programName="+name)
+			})
+		}
 	}
 	if formatVersion >= 5 {
 		builds.Go(func() error {

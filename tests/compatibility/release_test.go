@@ -3,6 +3,7 @@ package compatibility
 import (
 	"bufio"
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
@@ -97,8 +99,10 @@ func verifyUpgrade(w *workspace, recorded *recording, installed installation) {
 	})
 	background := c.newLoad("upgrade", "non-idempotent")
 	background.startClients()
-	c.upgradeFormat()
+	c.raiseToPreviousFormat(recorded.FormatVersion)
 	c.upgradeEndTime = time.Now()
+	c.migrateToRebuilds()
+	c.upgradeFormat()
 	background.finishLoad()
 	c.finishTransactions()
 	c.finishTimers(installed)
@@ -123,13 +127,15 @@ func verifyInterruptedUpgrade(w *workspace, recorded *recording, installed insta
 			stagesCase.setup(c.newCaseRun(index, distance))
 		}
 	}
+	c.raiseToPreviousFormat(recorded.FormatVersion)
+	c.upgradeEndTime = time.Now()
+	c.migrateToRebuilds()
 	for lineCount := 1; c.interruptUpgrade(lineCount, activeNodes) && c.abortUpgrade(); lineCount++ {
 		background.waitForProgress()
 	}
 	for lineCount := 1; c.interruptUpgrade(lineCount, activeNodes); { // The steps after the commit remain.
 		lineCount++
 	}
-	c.upgradeEndTime = time.Now()
 	background.finishLoad()
 	c.applyToNodes(c.nodes.Restart, absentNodes)
 	c.waitUntilCaughtUp(c.nodes.GetTopology().ListNodeIDs())
@@ -224,15 +230,19 @@ func (c *scriptCluster) interruptUpgrade(lineCount int, ids []platform.NodeID) b
 }
 
 func verifyRestore(w *workspace, recorded *recording, installed installation) {
-	w.runReprise("backup", "verify", recorded.getPath(backupName))
+	w.runOnStoredData(recorded.FormatVersion, "backup", "verify", recorded.getPath(backupName))
 	w.finishRestore(recorded.getPath(backupName), recorded, installed)
 }
 
 // finishRestore books the requests that the source has sent with their real replies.
 func (w *workspace) finishRestore(source string, recorded *recording, installed installation) {
-	w.runReprise("restore", "dev", source, "--data-dir", clusterName)
+	w.runOnStoredData(recorded.FormatVersion, "restore", "dev", source, "--data-dir", clusterName)
 	c := w.startScriptCluster(installed.present, recorded, w.startBank(bankRefusing, recorded.Requests), recorded.BackupTimestamps)
 	c.isRestored = true
+	if recorded.FormatVersion < formatversion.Previous {
+		c.migrateToRebuilds()
+		c.upgradeFormat()
+	}
 	c.finishTransactions()
 	c.finishTimers(installed)
 	c.verifyNodesKeptTheirData()
@@ -286,11 +296,20 @@ func (c *scriptCluster) finishTimers(installed installation) {
 
 // verifyAudits checks the recorded audit file, and new ones of transactions that ended before and after the upgrade.
 func (c *scriptCluster) verifyAudits() {
-	arguments := []string{
-		"verify", "--executable", c.recording.getPath(scriptName),
-		"--public-key", "idempotent=" + getEndpointPublicKey(), "--public-key", "non-idempotent=" + getEndpointPublicKey(),
+	verifyAudit := func(isFromRebuild bool, arguments ...string) {
+		run, executable := c.runReprise, c.recording.getPath(scriptName)
+		arguments = append([]string{"verify", "--public-key", "idempotent=" + getEndpointPublicKey(), "--public-key", "non-idempotent=" + getEndpointPublicKey()}, arguments...)
+		if isFromRebuild {
+			executable += rebuildSuffix
+		} else if c.recording.FormatVersion < firstSupportedSDK {
+			c.requireRefusal(buildinfo.Bridge6.Name+" verify", append(arguments, "--executable", executable)...)
+			run = c.runBridge
+		}
+		run(append(arguments, "--executable", executable)...)
 	}
-	c.runReprise(append(arguments, c.recording.getPath(auditName))...)
+	verifyAudit(false, c.recording.getPath(auditName))
+	script, err := os.ReadFile(c.recording.getPath(scriptName))
+	c.requireNoError(err)
 	for index, testCase := range releaseCases {
 		if testCase.auditedID == "" {
 			continue
@@ -298,12 +317,12 @@ func (c *scriptCluster) verifyAudits() {
 		id := c.newCaseRun(index, 1).expandNames(testCase.auditedID)
 		c.runReprise("export", id, "--output", id, c.getAddressFlag())
 		fileArguments := []string{id}
+		audited, err := c.client.LookupWithAudit(c.ctx, id)
+		c.requireNoError(err)
 		if c.isRestored { // An operator's reply has no signature.
-			audited, err := c.client.LookupWithAudit(c.ctx, id)
-			c.requireNoError(err)
 			outcome := strings.TrimSuffix(fmt.Sprint(audited[0].Status, ":", audited[0].ErrorCode), ":")
 			fileArguments = append(fileArguments, "--hash", audited[0].Audit.Hash, "--outcome", outcome)
 		}
-		c.runReprise(append(arguments, fileArguments...)...)
+		verifyAudit(audited[0].Audit.Deployment != fmt.Sprintf("%x", sha256.Sum256(script)), fileArguments...)
 	}
 }

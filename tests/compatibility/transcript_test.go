@@ -150,7 +150,9 @@ func verifyTranscripts(w *workspace, formatVersion uint32) {
 			continue
 		}
 		verifyWorkerSide(w, recorded, formatVersion)
-		verifyNodeSide(w, recorded)
+		if formatVersion >= firstSupportedSDK {
+			verifyNodeSide(w, recorded)
+		}
 		for _, request := range recorded.requests {
 			var batch programpb.TaskBatch
 			w.requireNoError(proto.Unmarshal(request.body, &batch))

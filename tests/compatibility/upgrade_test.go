@@ -3,6 +3,7 @@
 package compatibility
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,7 +41,7 @@ const (
 
 const unchangedTypesFlag = "--unchanged-types"
 
-func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T) {
+func TestValuesOfTheFirstSDKSurviveItsMigrationAndTheUpgrade(t *testing.T) {
 	t.Parallel()
 	c := startPreviousRelease(t)
 	c.deployBuild(oldBuild)
@@ -55,7 +57,7 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 
 	nodeIDs := c.nodes.GetTopology().ListNodeIDs()
 	c.replaceExecutable("reprise", nodeIDs, len(nodeIDs))
-	c.upgradeFormat()
+	c.raiseToPreviousFormat(2)
 	c.requireMigration(oldRenamedBuild, 0, 2, unchangedTypesFlag)
 
 	// The log now has the exact values, and the old worker still gets its own encoding.
@@ -84,16 +86,20 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 	c.requireDryRun(newRenamedBuild, true, 1, 0, "")
 	c.requireDryRun(newSwappedBuild, true, 1, 0, "")
 	address := c.getAddressFlag()
+	c.requireRefusal(`has 1 open transactions, such as ["migrated"]`, append(slices.Clone(upgradeArguments), address)...)
 	c.runReprise("deploy", newBuild, "--migrate", unchangedTypesFlag, address)
-	c.requireMigration(newRenamedBuild, 0, 1, `"Surcharge"`)
-	c.requireMigration(newSwappedBuild, 0, 1, `"Base"`)
 	c.requireMigration(oldRenamedBuild, 0, 1, unchangedTypesFlag)
 	c.requireDryRun(oldBuild, true, 1, 0, "")
+	c.upgradeFormat()
+	c.requireRefusal("one of the first three SDKs", "deploy", oldBuild, address)
+	c.requireRefusal("", "deployment", "rollback", fmt.Sprintf("%x", sha256.Sum256(c.readFile(oldBuild))), address)
+	c.requireMigration(newRenamedBuild, 0, 1, `"Surcharge"`)
+	c.requireMigration(newSwappedBuild, 0, 1, `"Base"`)
 	c.requireReceipt(newBuild, "migrated", oldOrder, newOrder, newOrder, mixedOrder)
 
 	for id, build := range map[string]string{"pinned": oldBuild, "json-input": oldBuild, "migrated": newBuild} {
 		c.runReprise("export", id, "--output", id+".json", address)
-		c.runReprise("verify", id+".json", "--executable", build, "--unsigned", "quotes")
+		map[string]func(...string){oldBuild: c.runBridge, newBuild: c.runReprise}[build]("verify", id+".json", "--executable", build, "--unsigned", "quotes")
 	}
 	c.verifyNodesKeptTheirData()
 }

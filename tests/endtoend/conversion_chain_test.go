@@ -3,6 +3,7 @@
 package endtoend
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -49,4 +50,22 @@ func TestReplacementKeyOfFormat5IsNoOrphan(t *testing.T) {
 		t.Fatalf("the bank has %d payments, expected 2", len(processed))
 	}
 	d.requireCommand(true, "booked 0 replies and sent 0", "restore", "release", "bank", "--processed", writeJSONLines(d.harness, processed...))
+}
+
+func TestUpgradeRefusesWhileAKeyIsQuarantined(t *testing.T) {
+	t.Parallel()
+	h := startEarlierCluster(t, previousrelease.Version3, localcluster.Config{GroupCount: 1}, "orders")
+	buildBridge(t, buildinfo.Bridge4)
+	for _, length := range []int{300, 10, 200, 20} { // The second release loses the third value.
+		h.startTransaction(fmt.Sprint(length), "access", orderAccess{Key: "key", Length: length})
+		h.requireOutcome(fmt.Sprint(length), "")
+	}
+	h.restartAllNodes()
+	h.runBridge("cluster", "upgrade", "--to=6")
+	h.runBridge("deploy", buildReleasePackage(t, previousrelease.Version6, "tests/endtoend/testdata/orders"))
+	h.requireCommand(false, "group 0 has 1 keys and 0 transactions in quarantine", "cluster", "upgrade", "--to=7")
+	h.runBridge("quarantine", "set", "--map=orders", "key", "--keep")
+	h.requireCommand(true, "Format version 7 is active", "cluster", "upgrade", "--to=7")
+	h.startTransaction("converted", "access", orderAccess{Key: "key"})
+	h.requireResult("converted", 20)
 }

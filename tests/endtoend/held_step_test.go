@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -25,5 +27,30 @@ func TestStepWithAnInvalidWaitSendsNoPayment(t *testing.T) {
 	c.requireCode(terminated, abortcode.Terminated)
 	if count := len(bank.getRequestTimes("held")); count != 1 || len(terminated.SentRequests) != 1 {
 		t.Errorf("the bank has %d requests and the outcome lists %v, expected only the first payment", count, terminated.SentRequests)
+	}
+}
+
+// waitForEndOrHold returns the transaction once it has ended, is held, or has an unresolved request.
+func (c *programCluster) waitForEndOrHold(id string) (transaction client.Transaction) {
+	c.waitForCondition(id+" has ended or is held", func() bool {
+		transactions, err := c.client.Lookup(c.ctx, id)
+		testkit.RequireNoError(c, err)
+		transaction = transactions[0]
+		for request, err := range c.client.ListUnresolvedRequests(c.ctx) {
+			testkit.RequireNoError(c, err)
+			if request.TransactionID == id {
+				return true
+			}
+		}
+		return transaction.Status != client.StatusOpen || transaction.Held
+	})
+	return transaction
+}
+
+func (c *programCluster) requireHold(id, program string, input any) {
+	c.Helper()
+	c.startAll(client.StartRequest{ID: id, Program: program, Input: input})
+	if transaction := c.waitForEndOrHold(id); transaction.Status != client.StatusOpen {
+		c.Fatalf("%s has ended with the code %q and the result %s, expected a hold", id, transaction.ErrorCode, transaction.Result)
 	}
 }

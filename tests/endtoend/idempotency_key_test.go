@@ -1,3 +1,5 @@
+//go:build release
+
 package endtoend
 
 import (
@@ -9,12 +11,15 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
@@ -74,13 +79,14 @@ func TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore(t *testing.T) {
 	t.Cleanup(server.Close)
 	publicKey := base64.StdEncoding.EncodeToString(bank.privateKey.Public().(ed25519.PublicKey))
 	config := localcluster.Config{
-		GroupCount: 1, Binary: filepath.Join(binaryDirectory, "reprise"), Directory: t.TempDir(),
+		GroupCount: 1, Binary: getNodeExecutable(),
 		Endpoints: map[string]topology.Endpoint{"bank": {URL: server.URL, PublicKeys: []string{publicKey}, Idempotent: true}},
 	}
 	previous, rebuilt, backupDirectory := filepath.Join(t.TempDir(), "previous"), filepath.Join(t.TempDir(), "rebuilt"), t.TempDir()
 	testkit.RequireNoError(t, previousrelease.Version3.Build(t.Context(), previous, "tests/endtoend/testdata/payments"))
 	requireCommand(t, true, "", "build", "./testdata/payments", "--output", rebuilt)
-	h, _ := startConfiguredCluster(t, config)
+	h := startPreviousCluster(t, config, "orders")
+	h.restartAllNodes()
 	payees := map[string][]string{"old": {"recorded", "pending", "later"}, "new": {"a", "b"}}
 	sendProof := func(key string) {
 		_, err := h.client.Send(h.ctx, client.Message{ID: "proof", Name: "proofs", Key: []string{key}})
@@ -110,8 +116,23 @@ func TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore(t *testing.T) {
 	h.requireCommand(true, "", "deploy", previous)
 	h.startTransaction("old", "pay", payees["old"])
 	triggerPayments("recorded", "pending")
+	refusal := `has 1 open transactions, such as ["old"]`
+	h.requireCommand(false, refusal, "cluster", "upgrade", "--to=7")
+
+	// A backup with that transaction restores only on the bridge.
+	earlierBackup, restoredDirectory := upgradeHarness{harness: h.harness}.createBackupWith(h.previousPath), t.TempDir()
+	h.cluster.Stop()
+	requireCommand(t, false, "Restore it with 'reprise-format6 restore'", "restore", "dev", earlierBackup, "--data-dir", t.TempDir())
+	h.requireNoError(exec.CommandContext(h.ctx, filepath.Join(binaryDirectory, buildinfo.Bridge6.Name), "restore", "dev", earlierBackup, "--data-dir", restoredDirectory).Run())
+	restoredConfig := config
+	restoredConfig.Directory = restoredDirectory
+	h.harness, _ = startConfiguredCluster(t, restoredConfig)
+	h.runBridge("restore", "release", "bank", "--processed", os.DevNull)
+	h.runBridge("restore", "resume")
+	h.requireCommand(false, refusal, "cluster", "upgrade", "--to=7")
 	h.requireCommand(false, "does not report the types", "deploy", rebuilt, "--migrate")
 	h.requireCommand(true, "", "deploy", rebuilt, "--migrate", "--unchanged-types")
+	h.requireCommand(true, "Format version 7 is active", "cluster", "upgrade", "--to=7")
 	// The next leader sends the pending request only if replays of the rebuilt program attest its body.
 	leader, err := h.cluster.FindLeader(h.ctx, 0)
 	h.requireNoError(err)
@@ -130,7 +151,7 @@ func TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore(t *testing.T) {
 	finishTransactions()
 	h.cluster.Stop()
 
-	h, _ = startRestoredCluster(t, backupDirectory, config)
+	h.harness, _ = startRestoredCluster(t, backupDirectory, config)
 	h.releaseEndpoint("bank")
 	triggerPayments("later", "b", "a")
 	finishTransactions()

@@ -92,7 +92,7 @@ func (c *Cluster) queryNodes(ctx context.Context, groups []int) (nodeStatuses, e
 	for index, id := range ids {
 		calls.Go(func() {
 			status, err := routing.GetNodeClient(c.Router, id, reprisev1connect.NewUpgradeServiceClient).
-				GetUpgradeStatus(ctx, &reprisev1.GetUpgradeStatusRequest{})
+				GetUpgradeStatus(ctx, &reprisev1.GetUpgradeStatusRequest{FormatVersion: formatversion.Latest})
 			switch code := connect.CodeOf(err); {
 			case code == connect.CodeUnauthenticated, code == connect.CodePermissionDenied:
 				failures[index] = rpc.DecodeError(err)

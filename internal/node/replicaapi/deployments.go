@@ -56,7 +56,7 @@ func MigrateTransactions(
 	r *replica.Replica, chunk *reprisev1.MigrateTransactionsRequest,
 	done Callback[*reprisev1.MigrateTransactionsResponse],
 ) {
-	migration := migration.Request{Cursor: chunk.Cursor, IsDryRun: chunk.DryRun, HasUnchangedTypes: chunk.UnchangedTypes}
+	migration := migration.Request{Cursor: chunk.Cursor, IsDryRun: chunk.DryRun}
 	r.Deployments.MigrateTransactions(chunk.Id, migration, convertAnswer(done, convertMigrationResult))
 }
 

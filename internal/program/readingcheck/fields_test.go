@@ -3,19 +3,15 @@ package readingcheck
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 	"github.com/gendry-freight/reprise/internal/program/execution/executiontest"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 type priceReply struct{ Price int }
@@ -59,7 +55,7 @@ func newReplayTask(t *testing.T, source *execution.Runtime, replies ...string) *
 func checkReason(t *testing.T, task *programpb.Task, source Deployment, target *execution.Runtime, status Status, expected string) {
 	t.Helper()
 	reason := "done was not called"
-	Run(task, target.Execute(task), source, adaptRuntime(target, 2), status, func(result string) { reason = result })
+	Run(task, target.Execute(task), source, adaptRuntime(target), status, func(result string) { reason = result })
 	if (reason == "") != (expected == "") || !strings.Contains(reason, expected) {
 		t.Errorf("the reason is %q, expected %q", reason, expected)
 	}
@@ -93,7 +89,7 @@ func TestFieldsOfRepliesAreCompared(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			task := newReplayTask(t, test.source, test.reply)
-			checkReason(t, task, adaptRuntime(test.source, 2), test.target, Status{}, test.expectedReason)
+			checkReason(t, task, adaptRuntime(test.source), test.target, Status{}, test.expectedReason)
 		})
 	}
 }
@@ -102,13 +98,13 @@ func TestSourceMayCrashOnUnconsumedChoice(t *testing.T) {
 	price := newRuntime[priceReply]()
 	task := newReplayTask(t, price, `{"price":1}`, `{"price":2}`, `{"price":3}`)
 	newCrashingSource := func(reply string) Deployment {
-		return Deployment{2, func(task *programpb.Task, done func(*programpb.TaskResult)) {
+		return func(task *programpb.Task, done func(*programpb.TaskResult)) {
 			if strings.Contains(string(task.Record), reply) {
 				done(&programpb.TaskResult{FailureCode: abortcode.StackOverflow})
 			} else {
 				done(price.Execute(task))
 			}
-		}}
+		}
 	}
 	runnable := Status{IsRunnable: true}
 	checkReason(t, task, newCrashingSource(`{"price":3}`), price, runnable, "")
@@ -117,35 +113,10 @@ func TestSourceMayCrashOnUnconsumedChoice(t *testing.T) {
 	checkReason(t, task, newCrashingSource(`{"price":2}`), price, runnable, abortcode.StackOverflow)
 }
 
-// adaptEarlierSDK reports readings without annotations, as the SDKs of earlier releases do.
-func adaptEarlierSDK(t *testing.T, runtime *execution.Runtime) Deployment {
-	return Deployment{2, func(task *programpb.Task, done func(*programpb.TaskResult)) {
-		step := decodeStep(runtime.Execute(task))
-		step.GoTypes = nil
-		for _, reading := range step.Readings {
-			var description any
-			testkit.RequireNoError(t, payload.Unmarshal(reading.GoFields, &description))
-			removeAnnotations(description)
-			reading.GoFields = executiontest.Encode(t, description)
-		}
-		done(&programpb.TaskResult{Step: wire.Encode(step)})
-	}}
-}
-
-func removeAnnotations(description any) {
-	members, _ := description.(map[string]any)
-	maps.DeleteFunc(members, func(name string, value any) bool {
-		removeAnnotations(value)
-		return strings.HasPrefix(name, "\x00")
-	})
-}
-
 func TestKeysOfAGoMapAreCompared(t *testing.T) {
 	textKeys, integerKeys := newRuntime[map[string]int](), newRuntime[map[int]int]()
 	for reply, expected := range map[string]string{`{"0042":500}`: `"0042": it was read`, `{"0042":0}`: `"0042": it was read`} {
-		for _, source := range []Deployment{adaptRuntime(textKeys, 2), adaptEarlierSDK(t, textKeys)} {
-			checkReason(t, newReplayTask(t, textKeys, reply), source, integerKeys, Status{}, expected)
-		}
+		checkReason(t, newReplayTask(t, textKeys, reply), adaptRuntime(textKeys), integerKeys, Status{}, expected)
 	}
 }
 
@@ -176,7 +147,7 @@ func TestEqualValuesOfDifferentTypesAreRefused(t *testing.T) {
 		"interface": {newRuntime[any](), newRuntime[any](), `{"a":[1,"b",{"c":null}],"d":true}`, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			checkReason(t, newReplayTask(t, test.source, test.reply), adaptRuntime(test.source, 2), test.target, Status{}, test.expectedReason)
+			checkReason(t, newReplayTask(t, test.source, test.reply), adaptRuntime(test.source), test.target, Status{}, test.expectedReason)
 		})
 	}
 }
@@ -196,30 +167,8 @@ func TestEachDecodingOfEqualValuesIsCompared(t *testing.T) {
 	const reply = `{"price":450,"cents":90}`
 	source := newSequenceRuntime[priceReply, priceReply, centsReply]()
 	task := newReplayTask(t, source, reply, reply, reply)
-	checkReason(t, task, adaptRuntime(source, 2), source, Status{}, "")
-	checkReason(t, task, adaptRuntime(source, 2), newSequenceRuntime[priceReply, centsReply, centsReply](), Status{}, `"Price": it was read`)
-}
-
-func TestSourceOfEarlierSDKMigratesToItsRebuild(t *testing.T) {
-	type omittedFee struct {
-		Fee centsReply `json:",omitzero"`
-	}
-	for reply, runtime := range map[string]*execution.Runtime{
-		`{"cents":1,"request_id":"r"}`: newRuntime[discardingReply](),
-		`{"cents":1,"price":450}`:      newRuntime[aliasingReply](),
-		`{"fee":{"currency":"EUR"}}`:   newRuntime[omittedFee](),
-	} {
-		checkReason(t, newReplayTask(t, runtime, reply), adaptEarlierSDK(t, runtime), runtime, Status{HasUnchangedTypes: true}, "")
-	}
-	price := newRuntime[priceReply]()
-	for _, reply := range []string{`{"price":450}`, `{"price":0,"cents":90}`} {
-		checkReason(t, newReplayTask(t, price, reply), adaptEarlierSDK(t, price), newRuntime[centsReply](), Status{}, `"Price": it would not exist`)
-	}
-}
-
-func TestEarlierSDKNeedsADeclarationOfUnchangedTypes(t *testing.T) {
-	integers, floats := newRuntime[struct{ Price int64 }](), newRuntime[struct{ Price float64 }]()
-	checkReason(t, newReplayTask(t, integers, `{"price":7}`), adaptEarlierSDK(t, integers), floats, Status{}, "does not report the types")
+	checkReason(t, task, adaptRuntime(source), source, Status{}, "")
+	checkReason(t, task, adaptRuntime(source), newSequenceRuntime[priceReply, centsReply, centsReply](), Status{}, `"Price": it was read`)
 }
 
 func TestMarshalJSONHidesNoFieldOfALargeValue(t *testing.T) {
@@ -233,8 +182,7 @@ func TestMarshalJSONHidesNoFieldOfALargeValue(t *testing.T) {
 	}
 	price, aliasing := newRuntime[priceReply](), newRuntime[aliasingReply]()
 	task := newReplayTask(t, price, string(reply)+"}")
-	checkReason(t, task, adaptRuntime(price, 2), aliasing, Status{}, `"Price": it was read`)
-	checkReason(t, task, adaptRuntime(aliasing, 2), aliasing, Status{}, "")
-	checkReason(t, task, adaptRuntime(aliasing, 1), aliasing, Status{HasUnchangedTypes: true}, "")
-	checkReason(t, task, adaptRuntime(price, 2), newRuntime[renamedPrice](), Status{}, "")
+	checkReason(t, task, adaptRuntime(price), aliasing, Status{}, `"Price": it was read`)
+	checkReason(t, task, adaptRuntime(aliasing), aliasing, Status{}, "")
+	checkReason(t, task, adaptRuntime(price), newRuntime[renamedPrice](), Status{}, "")
 }

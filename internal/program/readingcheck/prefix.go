@@ -39,7 +39,7 @@ func (c *check) searchPrefix(lengths []int, longest *replayedPrefix, failure str
 	}
 	task, middle := copyTask(c.task), len(lengths)/2
 	task.Record = task.Record[:lengths[middle]]
-	c.source.Execute(task, func(result *programpb.TaskResult) {
+	c.source(task, func(result *programpb.TaskResult) {
 		if result.FailureCode != "" {
 			c.searchPrefix(lengths[:middle], longest, failure)
 		} else {
@@ -58,7 +58,7 @@ func (c *check) comparePrefix(prefix *replayedPrefix, failure string) {
 		c.done(failure) // The source fails before it has issued the known operations, on a choice that it had consumed.
 	default:
 		c.task.Record = c.task.Record[:prefix.length]
-		c.target.Execute(c.task, func(result *programpb.TaskResult) { c.done(c.compareSteps(prefix.step, decodeStep(result))) })
+		c.target(c.task, func(result *programpb.TaskResult) { c.done(c.compareSteps(prefix.step, decodeStep(result))) })
 	}
 }
 
@@ -83,7 +83,7 @@ func (c *check) compareBeforePanic(rejection *programpb.Rejection) {
 	replayChoices := func(count int, done func(*replayedPrefix)) {
 		task := copyTask(c.task)
 		task.Record = task.Record[:append(listPrefixLengths(task.Record), len(task.Record))[count]]
-		c.source.Execute(task, func(result *programpb.TaskResult) { done(&replayedPrefix{len(task.Record), decodeStep(result)}) })
+		c.source(task, func(result *programpb.TaskResult) { done(&replayedPrefix{len(task.Record), decodeStep(result)}) })
 	}
 	replayChoices(index+1, func(withMessage *replayedPrefix) {
 		if index < 0 || !hasFailed(withMessage.step) {

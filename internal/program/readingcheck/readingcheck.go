@@ -18,34 +18,21 @@ import (
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
 
-const (
-	declarationAdvice = "if both executables have the same types and methods, as in a rebuild of unchanged source, declare that with --unchanged-types"
-	protocol1Reason   = "a deployment of worker protocol 1 does not report the values that it reads; " + declarationAdvice
-	earlierSDKReason  = "an executable of an earlier SDK does not report the types of the values that it reads; " + declarationAdvice
-)
-
 var (
 	emptyStructFields = payload.MarshalGoFields(new(struct{}))
 	errUncheckedReply = errors.New("it had the reply type struct{}, whose replies are not checked")
 )
 
-// Deployment is the source or the target of a migration.
-type Deployment struct {
-	ProtocolVersion uint32
-	// Execute runs task and calls done, at once or later.
-	Execute func(task *programpb.Task, done func(*programpb.TaskResult))
-}
+// Deployment is the source or the target of a migration. It runs task and calls done, at once or later.
+type Deployment func(task *programpb.Task, done func(*programpb.TaskResult))
 
-// Status is the state of the transaction that migrates, and what the operator has declared.
+// Status is the state of the transaction that migrates.
 type Status struct {
 	// IsHeld lets the target also read a value where the source has read none, which may be the cause of the panic
 	// that the migration repairs.
 	IsHeld bool
 	// IsRunnable means that the record may end with choices that no step has consumed.
 	IsRunnable bool
-	// HasUnchangedTypes lets each deployment report the readings of the other, if that has worker protocol 1. It also
-	// replaces the comparison of types if either reports none.
-	HasUnchangedTypes bool
 }
 
 // check runs one task at a time, so that it holds only one modified copy of the record.
@@ -58,37 +45,13 @@ type check struct {
 
 // Run calls done with the reason to refuse the migration, or with "". task is a replay, and targetResult is the
 // target's step for it. Run retains neither.
-func Run(task *programpb.Task, targetResult *programpb.TaskResult, source, target Deployment, status Status,
-	done func(reason string)) {
-	c := &check{task: copyTask(task), source: source, target: target, status: status, done: done}
-	switch {
-	case source.reportsReadings() && target.reportsReadings():
-		c.replaySource(targetResult)
-	case !status.HasUnchangedTypes:
-		done(protocol1Reason)
-	case target.reportsReadings():
-		c.source = target.emulateProtocol1()
-		c.replaySource(targetResult)
-	default:
-		c.target = source.emulateProtocol1()
-		c.target.Execute(c.task, c.replaySource)
-	}
-}
-
-func (d Deployment) reportsReadings() bool { return d.ProtocolVersion > 1 }
-
-// emulateProtocol1 returns a deployment that decodes the types of d by the rules of worker protocol 1.
-func (d Deployment) emulateProtocol1() Deployment {
-	return Deployment{Execute: func(task *programpb.Task, done func(*programpb.TaskResult)) {
-		converted := copyTask(task)
-		protocol.ConvertTaskToVersion1(converted)
-		d.Execute(converted, done)
-	}}
+func Run(task *programpb.Task, targetResult *programpb.TaskResult, source, target Deployment, status Status, done func(reason string)) {
+	(&check{task: copyTask(task), source: source, target: target, status: status, done: done}).replaySource(targetResult)
 }
 
 func (c *check) replaySource(targetResult *programpb.TaskResult) {
 	targetStep := decodeStep(targetResult)
-	c.source.Execute(c.task, func(result *programpb.TaskResult) {
+	c.source(c.task, func(result *programpb.TaskResult) {
 		sourceStep := decodeStep(result)
 		switch rejection := findNewRejection(sourceStep, targetStep); {
 		case rejection != nil && hasFailed(sourceStep):
@@ -170,10 +133,6 @@ func (c *check) compareSteps(source, target *programpb.Step) (reason string) {
 	}
 	if reading := c.findUncheckedReading(sourceGroups, target); reading != nil {
 		return fmt.Sprintf("the program reads %s, but %v", reading.Subject, errUncheckedReply)
-	}
-	hasValue := slices.ContainsFunc(source.Readings, func(reading *programpb.Reading) bool { return !reading.Failed })
-	if hasValue && (len(source.GoTypes) == 0 || len(target.GoTypes) == 0) && !c.status.HasUnchangedTypes {
-		return earlierSDKReason
 	}
 	return ""
 }

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
@@ -131,9 +132,10 @@ func (c *process) readManifest() (*programpb.Manifest, error) {
 	if kind != protocol.KindManifest || manifest.UnmarshalVT(body) != nil {
 		return nil, errors.New("its first frame is not a manifest")
 	}
-	if manifest.ProtocolVersion < protocol.MinVersion || manifest.ProtocolVersion > protocol.Version {
-		return nil, fmt.Errorf("its manifest has protocol version %d, but this release supports versions %d to %d",
-			manifest.ProtocolVersion, protocol.MinVersion, protocol.Version)
+	if manifest.ProtocolVersion > protocol.Version {
+		return nil, fmt.Errorf("its manifest has protocol version %d, but this release supports version %d", manifest.ProtocolVersion, protocol.Version)
+	} else if manifest.ProtocolVersion < protocol.Version || len(manifest.Deadlines) < len(manifest.Programs) {
+		return nil, fmt.Errorf("it is from one of the first three SDKs; rebuild it to deploy it, or run '%s verify' to audit its transactions", buildinfo.Bridge6.Name)
 	}
 	return manifest, nil
 }

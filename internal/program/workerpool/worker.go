@@ -33,9 +33,7 @@ type worker struct {
 	hasLowPriority bool
 	// process is nil until the manifest has arrived.
 	process *process
-	// protocolVersion is that of the manifest.
-	protocolVersion uint32
-	job             *job
+	job     *job
 	// transactionIDs has those whose executions a retained worker may have cached, and waitingJobs their tasks that wait
 	// for the end of job. isReused is set from the second job on.
 	transactionIDs map[string]bool
@@ -72,11 +70,7 @@ func (w *worker) sendJob() {
 		w.usedTime = w.process.getUsedTime()
 	}
 	w.silentTime = 0
-	frame := w.job.frame
-	if w.protocolVersion == 1 {
-		frame = protocol.ConvertFrameToVersion1(frame)
-	}
-	w.process.writeFrame(frame)
+	w.process.writeFrame(w.job.frame)
 }
 
 // startWorkerLocked starts an isolated worker for isolatedJob, or a shared worker if it is nil.
@@ -235,7 +229,7 @@ func (p *Pool) handleManifest(w *worker, child *process, manifest *programpb.Man
 	if w.removed {
 		return
 	}
-	w.process, w.protocolVersion, w.silentTime = child, manifest.ProtocolVersion, 0
+	w.process, w.silentTime = child, 0
 	w.usedTime = child.getUsedTime()
 	if w.tier != tierShared {
 		w.sendJob()

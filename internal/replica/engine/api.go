@@ -184,8 +184,8 @@ func IsUnresolved(pending *enginepb.PendingOperation) bool { return home.IsUnres
 func IsFetch(operation *enginepb.PendingOperation) bool { return home.IsFetch(operation) }
 
 // SetBodyRules is [home.SetBodyRules].
-func SetBodyRules(choice *programpb.Choice, protocolVersion uint32, checksUsedMembers bool, decodesReply *bool) {
-	home.SetBodyRules(choice, protocolVersion, checksUsedMembers, decodesReply)
+func SetBodyRules(choice *programpb.Choice, checksUsedMembers bool, decodesReply *bool) {
+	home.SetBodyRules(choice, checksUsedMembers, decodesReply)
 }
 
 // GetKeyID is [home.GetKeyID].

@@ -342,11 +342,6 @@ func (s *State) GetIdempotencyKey(t *home.Transaction, pending *enginepb.Pending
 	return s.home.GetIdempotencyKey(t, pending)
 }
 
-// PredatesAllowAbort is [catalog.State.PredatesAllowAbort].
-func (s *State) PredatesAllowAbort(deployment uint32) bool {
-	return s.catalog.PredatesAllowAbort(deployment)
-}
-
 // IsProtected is [home.State.IsProtected].
 func (s *State) IsProtected(t *Transaction) bool { return s.home.IsProtected(t) }
 

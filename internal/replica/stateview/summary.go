@@ -50,11 +50,10 @@ type StreamPosition struct {
 
 // Deployment is what running a program needs to know about its deployment.
 type Deployment struct {
-	Digest                  []byte
-	Number, ProtocolVersion uint32
-	IsPaused                bool
-	ChecksUsedMembers       bool
-	PredatesAllowAbort      bool
+	Digest            []byte
+	Number            uint32
+	IsPaused          bool
+	ChecksUsedMembers bool
 }
 
 type route struct {
@@ -118,8 +117,8 @@ func (s *Summary) copyDeployments(state *engine.State) {
 	for _, deployment := range state.GetDeployments() {
 		s.deployments = append(s.deployments, Deployment{
 			Digest: bytes.Clone(deployment.Digest), Number: deployment.Number,
-			ProtocolVersion: deployment.Manifest.ProtocolVersion, IsPaused: state.IsPaused(deployment.Number),
-			ChecksUsedMembers: deployment.Manifest.ChecksUsedMembers, PredatesAllowAbort: state.PredatesAllowAbort(deployment.Number),
+			IsPaused:          state.IsPaused(deployment.Number),
+			ChecksUsedMembers: deployment.Manifest.ChecksUsedMembers,
 		})
 		addRoutes(programpb.TaskKind_TASK_KIND_STEP, deployment.Manifest.Programs)
 		addRoutes(programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE, deployment.Manifest.Channels)

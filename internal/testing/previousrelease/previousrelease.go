@@ -62,8 +62,14 @@ func (r Release) RunTests(ctx context.Context, sourceDirectory, pattern string, 
 	if err := r.extractSource(ctx, sourceDirectory, "."); err != nil {
 		return nil, err
 	}
-	command := exec.CommandContext(ctx, "go", append([]string{"test", "-trimpath", "-vet=off", "-v", "-run", pattern}, packagePaths...)...)
+	gitDirectory, err := runCommand(ctx, "", "git", "rev-parse", "--absolute-git-dir")
+	if err != nil {
+		return nil, err
+	}
+	command := exec.CommandContext(ctx, "go", append([]string{"test", "-trimpath", "-vet=off", "-buildvcs=false", "-p=1", "-timeout=0", "-v", "-run", pattern}, packagePaths...)...)
 	command.Dir = sourceDirectory
+	// Those tests build earlier releases too.
+	command.Env = append(os.Environ(), "GIT_DIR="+string(bytes.TrimSpace(gitDirectory)), "GIT_WORK_TREE="+sourceDirectory)
 	return command.CombinedOutput()
 }
 

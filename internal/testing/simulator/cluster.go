@@ -41,8 +41,8 @@ type Options struct {
 	MemoryBytes int
 	// WorkBudget, unless zero, replaces the engine's bound on the work of one entry.
 	WorkBudget int
-	// HasProtocol1Programs makes the first deployments report the worker protocol of the first release.
-	HasProtocol1Programs bool
+	// HasDefaultDeadlines gives transactions the deadline that those of the first three SDKs keep after their migration.
+	HasDefaultDeadlines bool
 	// HasArchive gives the cluster an Archive from its start.
 	HasArchive bool
 	// LogOutput, unless nil, receives the logs of all replicas and the simulator's own.

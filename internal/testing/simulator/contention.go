@@ -54,7 +54,7 @@ func (w *workload) raceMessagesWithTimeout() {
 		delay := drawElement(w.random, w.drawDelay(), timeout+w.drawDuration(0, 30*time.Millisecond))
 		w.Schedule(delay, func() { w.sendValue(source, w.newID("message"), "", 1) })
 	}
-	if w.drawRejection(0.3) {
+	if w.drawChance(0.3) {
 		send := script.Instruction{Kind: script.KindSend, Sources: sources[:1], Amount: 1, IsUntyped: true}
 		w.Schedule(timeout/2, func() { w.startInstructions(w.newID("sender"), send) })
 	}

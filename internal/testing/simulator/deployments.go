@@ -44,7 +44,7 @@ func (c *Cluster) Migrate(group, version int, isDryRun bool) *Migration {
 	migration := &Migration{}
 	var requestChunk func(cursor string)
 	requestChunk = func(cursor string) {
-		request := &reprisev1.MigrateTransactionsRequest{Id: GetDeploymentID(version), DryRun: isDryRun, UnchangedTypes: true, Cursor: cursor}
+		request := &reprisev1.MigrateTransactionsRequest{Id: GetDeploymentID(version), DryRun: isDryRun, Cursor: cursor}
 		callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, coordinatorTimeout, func(r *replica.Replica, reply func(*reprisev1.MigrateTransactionsResponse, *reprisev1.Error)) {
 			replicaapi.MigrateTransactions(r, request, reply)
 		}, func(chunk *reprisev1.MigrateTransactionsResponse) {

@@ -19,8 +19,8 @@
 // faults. One in five gives a single group 4 to 16 s of machine and disk faults, and one in a hundred lasts 30 to 60 s.
 // Seeds above 600 that end in 3 last 8 to 14 s and restart whole groups with wrong clocks; about half of them give timers
 // a margin. Every second one has clocks that are 400 h fast, beyond the default deadline and TTL, and branches with equal
-// timeouts. Two seeds in seven shorten address hashes to 2 bits, so that keys collide. In two others the first deployments
-// report worker protocol 1, and may be migrated to protocol 2 under load. One has the smallest work budget, so that work
+// timeouts. Two seeds in seven shorten address hashes to 2 bits, so that keys collide. In two others, transactions have
+// the default deadline of the first three SDKs. One has the smallest work budget, so that work
 // continues in later entries.
 //
 // Seeds from FirstMoveSeed on add up to two groups, keep moving the shards that are in use, and sometimes remove a group.

@@ -36,7 +36,7 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 	case 0, 4:
 		options.AddressHashBits = 2
 	case 2, 5:
-		options.HasProtocol1Programs = true
+		options.HasDefaultDeadlines = true
 	case 6:
 		options.WorkBudget = 1 // No schedule is large enough for a continuation otherwise.
 	}

@@ -76,7 +76,7 @@ func (w *workload) drawInstruction(depth int, hasDeadline bool) script.Instructi
 		if destination.Key != checker.OrderedTopic.Key && w.drawChance(0.2) {
 			instruction.Duration = w.drawDelay()
 		}
-		instruction.IsUntyped = destination.Key != checker.OrderedTopic.Key && w.drawRejection(0.15)
+		instruction.IsUntyped = destination.Key != checker.OrderedTopic.Key && w.drawChance(0.15)
 	case script.KindFetch:
 		instruction.Key = drawElement(w.random, script.ReadOnlyEndpoint, script.IdempotentEndpoint, script.OneShotEndpoint, script.OneShotEndpoint)
 		if w.drawChance(0.3) {

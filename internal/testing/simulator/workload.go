@@ -53,7 +53,6 @@ func startWorkload(c *Cluster, duration time.Duration, actionCount int) {
 	for _, account := range accounts[2:] {
 		w.startDeposit(account, initialBalance)
 	}
-	w.scheduleRebuild(duration)
 	w.scheduleReconciliations(duration)
 	actions := drawSubset(c.random, 0.75, workloadActions)
 	if isStageSeed(c.options.Seed) {

@@ -21,12 +21,8 @@ import (
 	"time"
 )
 
-// The versions of the messages in package programpb, as Manifest.ProtocolVersion reports them. A node runs workers of
-// MinVersion to Version, because a suspended transaction keeps the executable that started it.
-const (
-	MinVersion = 1
-	Version    = 2
-)
+// Version is that of the messages in package programpb, as Manifest.ProtocolVersion reports it.
+const Version = 2
 
 // frameVersion is the version of the frame header, which all versions of the messages share.
 const frameVersion = 1

@@ -155,12 +155,6 @@ func (s *State) FindProgramDeadline(deployment uint32, program string) (duration
 	return 0, false
 }
 
-// PredatesAllowAbort reports whether deployment is from an SDK whose manifests have none of the fields that followed Tx.AllowAbort.
-func (s *State) PredatesAllowAbort(deployment uint32) bool {
-	manifest := s.GetDeployment(deployment).GetManifest()
-	return len(manifest.GetDeadlines()) == 0 && !manifest.GetChecksUsedMembers()
-}
-
 // FindRecipientDeployment returns a deployment that declares the channel or topic of query, and has a transaction from
 // before its start time that retains messages. It returns nil if there is none.
 func (s *State) FindRecipientDeployment(query *enginepb.RecipientQuery) *enginepb.Deployment {

@@ -35,7 +35,7 @@ func (s *State) IsProtected(t *Transaction) bool {
 
 // forbidsAutomaticAbort is true unless the program has called AllowAbort or StartOnAbort. It requires that t has issued a fetch.
 func (s *State) forbidsAutomaticAbort(t *Transaction) bool {
-	return t.FollowUp == nil && (t.ForbidsAbort || s.catalog.PredatesAllowAbort(t.Deployment))
+	return t.FollowUp == nil && t.ForbidsAbort
 }
 
 // mustHoldOnFailure reports whether rule 1 or 2 forbids an automatic abort of t.

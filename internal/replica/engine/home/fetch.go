@@ -121,14 +121,14 @@ func (s *State) recordFetchChoice(t *Transaction, pending *enginepb.PendingOpera
 
 func (s *State) setBodyRules(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
 	manifest := s.catalog.GetDeployment(t.Deployment).GetManifest()
-	SetBodyRules(choice, manifest.GetProtocolVersion(), manifest.GetChecksUsedMembers(), pending.Fetch.DecodesReply)
+	SetBodyRules(choice, manifest.GetChecksUsedMembers(), pending.Fetch.DecodesReply)
 }
 
 // SetBodyRules notes in the new choice of a fetch how a deployment decodes the body, so that a later deployment replays
-// it in the same way. protocolVersion and checksUsedMembers are from its manifest, and decodesReply from the fetch.
-func SetBodyRules(choice *programpb.Choice, protocolVersion uint32, checksUsedMembers bool, decodesReply *bool) {
+// it in the same way. checksUsedMembers is from its manifest, and decodesReply from the fetch.
+func SetBodyRules(choice *programpb.Choice, checksUsedMembers bool, decodesReply *bool) {
 	choice.IsUnchecked = choice.Status == fetchSucceeded && decodesReply != nil && !*decodesReply
-	choice.StrictBody = choice.Status == fetchSucceeded && protocolVersion > 1
+	choice.StrictBody = choice.Status == fetchSucceeded
 	choice.RefusesNullNumbers = choice.StrictBody && bytes.Contains(choice.Value, []byte("null"))
 	choice.ChecksUsedMembers = checksUsedMembers && choice.StrictBody &&
 		(choice.RefusesNullNumbers || choice.Number == httpstatus.Accepted || bytes.HasPrefix(choice.Value, []byte(payload.InexactReplyPrefix)))

@@ -204,7 +204,7 @@ func (s *State) hasUnreadUnusableReply(t *Transaction, migration *enginepb.Migra
 }
 
 func (s *State) removesAllowAbort(t *Transaction, migration *enginepb.Migration) bool {
-	return t.FollowUp == nil && !s.forbidsAutomaticAbort(t) && (migration.ForbidsAbort || s.catalog.PredatesAllowAbort(migration.Target))
+	return t.FollowUp == nil && !s.forbidsAutomaticAbort(t) && migration.ForbidsAbort
 }
 
 // ApplyMigration moves a transaction to another deployment, unless it has changed since its replay.

@@ -48,12 +48,10 @@ func (s *State) mayDeferRecordLimit(t *Transaction, choice *programpb.Choice, by
 	return (isMessage || t.Runnable) && len(t.Record)+byteCount <= maxUncheckedRecordBytes
 }
 
-// mustPostponeMessage reports whether the answer choice to pending is a message for which the record of t has no room yet. Worker
-// protocol 1 has no markers.
+// mustPostponeMessage reports whether the answer choice to pending is a message for which the record of t has no room yet.
 func (s *State) mustPostponeMessage(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) bool {
 	return len(t.Record) > limits.MaxRecordBytes && t.Runnable && pending.Kind == progress.OperationSelect &&
-		choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && len(t.Record)+choice.SizeVT() > maxMessageRecordBytes &&
-		s.catalog.GetDeployment(t.Deployment).GetManifest().GetProtocolVersion() > 1
+		choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && len(t.Record)+choice.SizeVT() > maxMessageRecordBytes
 }
 
 // postponeMessage answers pending without the message of its case caseIndex. The marker comes first, so that no prefix of the

@@ -9,7 +9,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/program/readingcheck"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
@@ -168,9 +167,6 @@ func (s *State) NewReplyCheck(number uint64, operation uint32, httpStatus int, b
 	task.Kind, task.Endpoint = programpb.TaskKind_TASK_KIND_VALIDATE_REPLY, strings.Clone(pending.Endpoint)
 	task.Reply = &programpb.Choice{Operation: operation, Number: int64(httpStatus), Value: body}
 	s.setBodyRules(t, pending, task.Reply)
-	if task.Reply.StrictBody && s.catalog.PredatesAllowAbort(t.Deployment) {
-		task.Kind, task.Record = programpb.TaskKind_TASK_KIND_REPLAY, progress.AppendAnswer(task.Record, pending, task.Reply)
-	}
 	return ReplyCheck{t.Deployment, task}
 }
 
@@ -186,18 +182,9 @@ func (s *State) NewResolutionCheck(resolution *enginepb.FetchResolution) ReplyCh
 	return ReplyCheck{}
 }
 
-// IsReplay reports whether the check is for an SDK that does not check replies itself, and ignores Choice.detail in a successful one.
-func (c ReplyCheck) IsReplay() bool { return c.Task.Kind == programpb.TaskKind_TASK_KIND_REPLAY }
-
-// FindFault returns why the reply does not decode. It returns "" if it does, or if the check has not run, as with worker protocol 1.
+// FindFault returns why the reply does not decode. It returns "" if it does, or if the check has not run.
 func (c ReplyCheck) FindFault(result *programpb.TaskResult) string {
-	cause, isFault := strings.CutPrefix(result.Rejection, "reply: ")
-	if c.IsReplay() {
-		if err := readingcheck.CheckReplayedReply(c.Task.Reply, result.Step); err != nil {
-			cause, isFault = err.Error(), true
-		}
-	}
-	if isFault {
+	if cause, isFault := strings.CutPrefix(result.Rejection, "reply: "); isFault {
 		return "the program cannot decode the reply: " + strings.ToValidUTF8(cause, "?")
 	}
 	return ""

@@ -213,7 +213,6 @@ func (a *Controller) beginMessage(w *write) {
 		a.lastPublication = max(a.lastPublication+1, uint64(a.GetTime()))
 		w.message.PublicationSequence = a.lastPublication
 	}
-	a.pinPayload(w)
 	a.messageLookups = append(a.messageLookups, w)
 }
 
@@ -433,13 +432,5 @@ func (a *Controller) FailRequests() {
 			}
 		}
 		r.done(r.results)
-	}
-}
-
-// pinPayload makes a message that a worker of protocol 1 validates decode by that protocol's rules. Its receiver may
-// migrate to a rebuild first, which must accept what was acknowledged.
-func (a *Controller) pinPayload(w *write) {
-	if a.State.GetDeployment(a.State.FindRoute(w.queue.kind, w.source.Name)).ProtocolVersion == 1 {
-		w.message.Content.Payload = w.pinnedPayload
 	}
 }

@@ -238,10 +238,10 @@ func TestExpiredIDWithoutDigestIsRefused(t *testing.T) {
 	}
 }
 
-func submitJSONProof(t *testing.T, protocolVersion uint32, text string) *admissionFixture {
+func submitJSONProof(t *testing.T, text string) *admissionFixture {
 	state := engine.New(0, 1)
 	state.AttachData(emptyData{})
-	digest, manifest := []byte("digest"), &programpb.Manifest{Channels: []string{"proofs"}, ProtocolVersion: protocolVersion}
+	digest, manifest := []byte("digest"), &programpb.Manifest{Channels: []string{"proofs"}}
 	state.Apply(&enginepb.Entry{
 		FormatVersion:     formatversion.Latest,
 		DeploymentChanges: []*enginepb.DeploymentChange{{Digest: digest, Manifest: manifest}, {Digest: digest}},
@@ -251,18 +251,11 @@ func submitJSONProof(t *testing.T, protocolVersion uint32, text string) *admissi
 	return submitWrites(state, OverloadStatus{}, []request.Write{{Kind: request.Send, ID: "proof", Name: "proofs", Payload: payload.Split(data)}})
 }
 
-func TestRebuildDecodesMessageThatProtocol1HasValidated(t *testing.T) {
-	getLoggedPayload := func(protocolVersion uint32, text string) []byte {
-		f := submitJSONProof(t, protocolVersion, text)
+func TestMessageIsLoggedWithItsExactValue(t *testing.T) {
+	for _, text := range []string{`{"Count":2.0}`, `{"Price":0.12345678901234567890123}`} {
+		f := submitJSONProof(t, text)
 		f.completeChecks(history.Receipt{}, nil, "")
-		return takeEntries(f.proposals)[0].Messages[0].Content.Payload
-	}
-	var proof struct{ Count int }
-	if err := payload.Unmarshal(getLoggedPayload(1, `{"Count":2.0}`), &proof); err != nil || proof.Count != 2 {
-		t.Errorf("the count is %d with the error %v, expected 2", proof.Count, err)
-	}
-	for text, protocolVersion := range map[string]uint32{`{"Count":2.0}`: 2, `{"Price":0.12345678901234567890123}`: 1} {
-		if logged, _ := payload.ToJSON(getLoggedPayload(protocolVersion, text)); string(logged) != text {
+		if logged, _ := payload.ToJSON(takeEntries(f.proposals)[0].Messages[0].Content.Payload); string(logged) != text {
 			t.Errorf("the logged payload is %s, expected %s", logged, text)
 		}
 	}
@@ -270,7 +263,7 @@ func TestRebuildDecodesMessageThatProtocol1HasValidated(t *testing.T) {
 
 // A receipt of format version 2 has no content digest.
 func TestMessageIDWithoutDigestIsRefused(t *testing.T) {
-	f := submitJSONProof(t, 2, `"other content"`)
+	f := submitJSONProof(t, `"other content"`)
 	f.completeChecks(history.Receipt{Exists: true}, nil, "")
 	if result := f.results[0]; result.Error.GetCode() != request.AlreadyUsed {
 		t.Errorf("the message has the result %+v, expected already_used", result)

@@ -187,7 +187,6 @@ func (a *Controller) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) 
 		if rejection != nil {
 			w.rejection = rejection
 		} else {
-			a.pinPayload(w) // The route may have changed since the look-up began.
 			a.validateMessage(w, newest)
 		}
 		for ; len(receivers) > 0 && receivers[0].MessageIndex == i; receivers = receivers[1:] {

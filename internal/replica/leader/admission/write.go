@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -68,8 +67,6 @@ type write struct {
 	digest            messageDigest
 	contentDigest     uint64
 	hasEndedRecipient bool
-	// pinnedPayload is the result of payload.PinToProtocol1.
-	pinnedPayload []byte
 	// receiverBytes is the size of the rows of the probable receivers.
 	receiverBytes int
 	// prediction is the last of the runs that rest on the message, or nil.
@@ -189,7 +186,7 @@ func NewRequest(writes []request.Write, refusals *Refusals) *Request {
 			messages[0].Content = &contents[0]
 			w.message, messages, contents = &messages[0], messages[1:], contents[1:]
 			commands.FillMessage(w.message, &w.digest, source)
-			w.contentDigest, w.pinnedPayload = w.message.ContentDigest, payload.PinToProtocol1(w.message.Content.Payload)
+			w.contentDigest = w.message.ContentDigest
 		case request.Cancellation, request.Termination:
 			w.cancelledID = source.ID
 		}

@@ -1,14 +1,12 @@
 package fetches
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
-	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -128,18 +126,16 @@ func (f *Scheduler) predictReply(job *Job, choice *programpb.Choice) {
 	choice.Kind, choice.Digest = programpb.OperationKind_OPERATION_KIND_FETCH, job.Digest
 	choice.FetchId, choice.KeyHasDigest, choice.KeyReplacementCount = job.FetchID, job.KeyID != job.FetchID, job.KeyReplacementCount
 	deployment := f.State.GetDeployment(t.Deployment)
-	engine.SetBodyRules(choice, deployment.ProtocolVersion, deployment.ChecksUsedMembers, job.DecodesReply)
+	engine.SetBodyRules(choice, deployment.ChecksUsedMembers, job.DecodesReply)
 	buffer := f.records.New(len(t.Record) + choice.SizeVT() + binary.MaxVarintLen32 + 1)
 	t.Record = engine.AppendChoice(append(buffer, t.Record...), choice)
 	f.PredictStep(t)
 }
 
 // proposeReply proposes a successful reply. A recorded answer is final, so a worker first checks it if Apply would hold
-// the request for an unusable one, or if only the reply type can tell a result from the description of a job,
-// or if the program's SDK may turn null into a number.
+// the request for an unusable one, or if only the reply type can tell a result from the description of a job.
 func (f *Scheduler) proposeReply(job *Job, result platform.FetchResult) {
-	mayMisreadNull := f.State.GetDeployment(job.Transaction.Deployment).PredatesAllowAbort && bytes.Contains(result.Body, []byte("null"))
-	if !job.HoldsUnusableReply && result.HTTPStatus != httpstatus.Accepted && !mayMisreadNull || result.Detail != "" {
+	if !job.HoldsUnusableReply && result.HTTPStatus != httpstatus.Accepted || result.Detail != "" {
 		f.proposeResult(job, statusOK, result)
 	} else {
 		f.checkAndProposeReply(job, result)
@@ -169,12 +165,6 @@ func (f *Scheduler) checkAndProposeReply(job *Job, result platform.FetchResult) 
 
 func (f *Scheduler) handleCheckedReply(job *Job, result platform.FetchResult, check engine.ReplyCheck, checked *programpb.TaskResult) {
 	result.Detail = check.FindFault(checked)
-	if result.Detail != "" && check.IsReplay() {
-		if len(result.Signature) > 0 && len(result.SignedBody) == 0 {
-			result.SignedBody = result.Body
-		}
-		result.Body = append([]byte(payload.InexactReplyPrefix), result.Body...)
-	}
 	fault := cmp.Or(result.Detail, checked.FailureCode)
 	if fault == "" || result.HTTPStatus != httpstatus.Accepted || job.isOperationEnded {
 		f.proposeResult(job, statusOK, result)

@@ -51,8 +51,6 @@ type Request struct {
 	// Cursor is empty, or the Cursor of the previous Result.
 	Cursor   string
 	IsDryRun bool
-	// HasUnchangedTypes is the declaration of readingcheck.Status.
-	HasUnchangedTypes bool
 }
 
 // Result is the result of one chunk of a migration.
@@ -70,8 +68,8 @@ type Failure struct{ TransactionID, Program, Reason string }
 // Chunk is one request of a migration. The client holds the cursor and asks for one chunk at a time, so
 // a migration has no replicated state of its own, and any leader continues it.
 type Chunk struct {
-	target                      *enginepb.Deployment
-	isDryRun, hasUnchangedTypes bool
+	target   *enginepb.Deployment
+	isDryRun bool
 	// cursor is nil for the first chunk.
 	cursor *cursor
 	// isScanComplete is set once cursor has reached the end of its scan.
@@ -128,7 +126,7 @@ func (m *Migrator) AddChunk(
 	target *enginepb.Deployment, migration Request, done func(*Result, *request.Error),
 ) *Chunk {
 	c := &Chunk{
-		target: target, isDryRun: migration.IsDryRun, hasUnchangedTypes: migration.HasUnchangedTypes, unfinishedCount: 1, done: done,
+		target: target, isDryRun: migration.IsDryRun, unfinishedCount: 1, done: done,
 	}
 	if migration.Cursor != "" {
 		c.cursor = &cursor{}
@@ -253,25 +251,13 @@ func (m *Migrator) checkTransaction(c *Chunk, j *job, t stateview.Transaction) {
 				m.reportFailure(c, t, reason)
 				return
 			}
-			sourceDeployment, targetDeployment := m.adaptDeployment(m.State.GetDeployment(source)), m.adaptDeployment(c.target)
 			finish := func(reason string) {
 				continueIfUnchanged(func(t stateview.Transaction) { m.completeAttempt(c, j, t, migration, reason) })
 			}
-			status := readingcheck.Status{
-				IsHeld: t.Status == stateview.Held, IsRunnable: migration.NeedsStep, HasUnchangedTypes: c.hasUnchangedTypes || source == c.target.Number,
-			}
-			readingcheck.Run(m.reader.NewReplayTask(number), result, sourceDeployment, targetDeployment, status, finish)
+			status := readingcheck.Status{IsHeld: t.Status == stateview.Held, IsRunnable: migration.NeedsStep}
+			readingcheck.Run(m.reader.NewReplayTask(number), result, m.adaptDeployment(source), m.adaptDeployment(c.target.Number), status, finish)
 		})
 	})
-}
-
-func (m *Migrator) adaptDeployment(deployment *enginepb.Deployment) readingcheck.Deployment {
-	return readingcheck.Deployment{
-		ProtocolVersion: deployment.Manifest.GetProtocolVersion(),
-		Execute: func(task *programpb.Task, done func(*programpb.TaskResult)) {
-			m.Tasks.Add(deployment.Number, task, done)
-		},
-	}
 }
 
 // completeAttempt proposes migration unless there is a reason to refuse it.
@@ -318,4 +304,8 @@ func (m *Migrator) FailRequests() {
 		chunk.done(nil, request.NewError(request.OutcomeUnknown,
 			"group %d lost its leader during the migration; repeat the call with the same cursor", m.Group))
 	}
+}
+
+func (m *Migrator) adaptDeployment(number uint32) readingcheck.Deployment {
+	return func(task *programpb.Task, done func(*programpb.TaskResult)) { m.Tasks.Add(number, task, done) }
 }

@@ -16,7 +16,7 @@ func (s *scenario) migrateChunks(betweenChunks func()) (failureCount int) {
 	cursor := ""
 	for {
 		var chunk *reprisev1.MigrateTransactionsResponse
-		request := &reprisev1.MigrateTransactionsRequest{Id: simulator.GetDeploymentID(compatibleVersion), UnchangedTypes: true, Cursor: cursor}
+		request := &reprisev1.MigrateTransactionsRequest{Id: simulator.GetDeploymentID(compatibleVersion), Cursor: cursor}
 		leader := s.WaitForLeader(0)
 		leader.Post(0, func() {
 			replicaapi.MigrateTransactions(leader.GetReplica(), request, func(response *reprisev1.MigrateTransactionsResponse, err *reprisev1.Error) {

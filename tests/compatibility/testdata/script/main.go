@@ -14,6 +14,9 @@ import (
 // programName is set by the linker, so that one source gives several deployments.
 var programName = "script"
 
+// isFixed is set by the linker for a build to which a held transaction can migrate.
+var isFixed string
+
 var (
 	balances  = reprise.NewCounter("balances")
 	documents = reprise.NewMap[string, string]("documents").WithLockTimeout(100 * time.Hour)
@@ -85,7 +88,10 @@ func runCall(tx *reprise.Tx, name string, arguments []string) (answer string, er
 		err = reprise.Errorf(arguments[0], "the script fails")
 	case "hold":
 		tx.HoldOnPanic()
-		panic("the script panics")
+		if isFixed == "" {
+			panic("the script panics")
+		}
+		tx.Sleep(100 * time.Hour)
 	default:
 		panic("unknown call " + name)
 	}
