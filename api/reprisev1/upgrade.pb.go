@@ -187,7 +187,9 @@ func (x *NodeVersion) GetActiveFormatVersion() uint32 {
 }
 
 type GetUpgradeStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest format version of the caller. The bridges of the versions 4 and 5 omit it.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *GetUpgradeStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetUpgradeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeStatusRequest) Descriptor() ([]byte, []int) {
 	return file_reprise_v1_upgrade_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetUpgradeStatusRequest) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // UpgradeStatus describes a node, and its group as far as the node has applied the log.
@@ -726,8 +735,9 @@ const file_reprise_v1_upgrade_proto_rawDesc = "" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12,\n" +
 	"\x12min_format_version\x18\x02 \x01(\rR\x10minFormatVersion\x12,\n" +
 	"\x12max_format_version\x18\x03 \x01(\rR\x10maxFormatVersion\x122\n" +
-	"\x15active_format_version\x18\x04 \x01(\rR\x13activeFormatVersion\"\x19\n" +
-	"\x17GetUpgradeStatusRequest\"\xfb\x05\n" +
+	"\x15active_format_version\x18\x04 \x01(\rR\x13activeFormatVersion\"@\n" +
+	"\x17GetUpgradeStatusRequest\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\"\xfb\x05\n" +
 	"\rUpgradeStatus\x12,\n" +
 	"\x12max_format_version\x18\x01 \x01(\rR\x10maxFormatVersion\x122\n" +
 	"\x15active_format_version\x18\x02 \x01(\rR\x13activeFormatVersion\x12.\n" +

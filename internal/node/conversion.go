@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,7 +17,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/exportfile"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
-	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
@@ -107,10 +105,6 @@ func CheckFormat(dataDirectory string) error {
 // that a majority has converted, the replica is rebuilt from its peers.
 func completeUpgrade(config Config) (err error) {
 	directory, commit := config.DataDirectory, readUpgradeCommit(config.DataDirectory, formatversion.Latest)
-	// The first bridge stores the commit of any upgrade, also if its node has missed two.
-	if later := readUpgradeCommit(directory, formatversion.Latest+1); later != nil && config.Successor != "" {
-		return cmp.Or(disk.WriteChecksummedFile(disk.OS{}, filepath.Join(directory, successorCommitFile), upgradeFileVersion, wire.Encode(later)), ErrUpgradeCommitted)
-	}
 	if consensus.FindEarlierFormat(disk.OS{}, directory) != 0 {
 		if commit == nil {
 			return CheckFormat(directory)

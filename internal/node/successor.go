@@ -112,7 +112,7 @@ func (n *node) askGroupZero(ctx context.Context) *reprisev1.UpgradeStatus {
 	ctx, cancel := context.WithTimeout(ctx, peerStatusTimeout)
 	defer cancel()
 	client := routing.GetNodeClient(n.router, platform.NodeID{Slot: rand.IntN(platform.GroupSize)}, reprisev1connect.NewUpgradeServiceClient)
-	status, _ := client.GetUpgradeStatus(ctx, &reprisev1.GetUpgradeStatusRequest{})
+	status, _ := client.GetUpgradeStatus(ctx, &reprisev1.GetUpgradeStatusRequest{FormatVersion: formatversion.Latest})
 	return status
 }
 

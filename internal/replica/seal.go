@@ -151,10 +151,7 @@ func (r *Replica) ExportSealed(attempt uint64, add func(*exportpb.Batch) error, 
 			err = fmt.Errorf("the state is no longer sealed in attempt %d", attempt)
 		}
 		if err == nil {
-			err = machine.state.CheckConvertible()
-		}
-		if err == nil {
-			err = machine.state.Export(machine.data.ScanWritten, add)
+			err = machine.state.ExportForSuccessor(machine.data.ScanWritten, add)
 		}
 		done(r.consensus.GetAppliedPosition(), err)
 	})

@@ -29,10 +29,7 @@ func (c *LoadedCheckpoint) Export(add func(*exportpb.Batch) error) error {
 	if err := c.machine.data.WriteBackWithoutLoop(); err != nil {
 		return err
 	}
-	if err := c.machine.state.CheckConvertible(); err != nil {
-		return err
-	}
-	if err := c.machine.state.Export(c.machine.data.ScanWritten, add); err != nil {
+	if err := c.machine.state.ExportForSuccessor(c.machine.data.ScanWritten, add); err != nil {
 		return err
 	}
 	for _, block := range c.historyBlocks {

@@ -93,7 +93,9 @@ func newWorkspace(t *testing.T, directory string, formatVersion uint32) *workspa
 func (w *workspace) buildReprise(clockOffset time.Duration) {
 	linkerFlags := fmt.Sprintf("-ldflags=-s -X %s=%v", wallClockOffset, clockOffset)
 	var builds errgroup.Group
-	builds.Go(func() error { return buildPresent(w.Context(), w.getPath("reprise"), "cmd/reprise", linkerFlags) })
+	builds.Go(func() error {
+		return buildPresent(w.Context(), w.getPath("reprise"), "cmd/reprise-format6", linkerFlags)
+	})
 	for _, bridge := range buildinfo.Bridges {
 		if w.formatVersion == 0 || w.formatVersion < formatversion.Latest && bridge == buildinfo.GetBridge(w.formatVersion) {
 			builds.Go(func() error { return previousrelease.BuildBridge(w.Context(), bridge, w.directory, linkerFlags) })

@@ -63,7 +63,7 @@ func TestDataOfEarlierReleasesOpensWhole(t *testing.T) {
 func installPresentRelease(t *testing.T) installation {
 	w := (&workspace{directory: t.TempDir()}).bindTest(t)
 	installed := installation{*installedExecutable, w.getPath("later")}
-	w.requireNoError(buildPresent(t.Context(), installed.later, "cmd/reprise", fmt.Sprintf("-ldflags=-s -X %s=%v", wallClockOffset, clockAdvance)))
+	w.requireNoError(buildPresent(t.Context(), installed.later, "cmd/reprise-format6", fmt.Sprintf("-ldflags=-s -X %s=%v", wallClockOffset, clockAdvance)))
 	if installed.present == "" {
 		installed.present = w.getPath("reprise")
 		w.buildReprise(0)

@@ -131,6 +131,9 @@ func (c *process) readManifest() (*programpb.Manifest, error) {
 	if kind != protocol.KindManifest || manifest.UnmarshalVT(body) != nil {
 		return nil, errors.New("its first frame is not a manifest")
 	}
+	if manifest.SizeVT() < len(body) { // The log would lack those fields.
+		return nil, errors.New("its manifest has fields of a later SDK; deploy it after 'reprise cluster upgrade'")
+	}
 	if manifest.ProtocolVersion < protocol.MinVersion || manifest.ProtocolVersion > protocol.Version {
 		return nil, fmt.Errorf("its manifest has protocol version %d, but this release supports versions %d to %d",
 			manifest.ProtocolVersion, protocol.MinVersion, protocol.Version)

@@ -1,11 +1,17 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
 const (
@@ -14,7 +20,7 @@ const (
 	maxScannedTimerCount = 50_000
 )
 
-// ErrNotConvertible is matched by the error of CheckConvertible.
+// ErrNotConvertible is matched by the error of ExportForSuccessor.
 var ErrNotConvertible = errors.New("format version 7 cannot hold the data")
 
 // ListUpgradeObstacles describes what the next format version lacks the code for, each with its remedy. It may read the disk.
@@ -24,11 +30,14 @@ func (s *State) ListUpgradeObstacles() (obstacles []string) {
 		obstacles = append(obstacles, fmt.Sprintf("group %d has %d keys and %d transactions in quarantine; "+
 			"decide on each one that 'reprise-format6 quarantine list' prints", group, keyCount, transactionCount))
 	}
+	if len(s.timers.ListTimers(timers.QuarantinedRequest, s.shared.Root.Time+home.QuarantineRetryInterval.Microseconds())) > 0 {
+		obstacles = append(obstacles, fmt.Sprintf("group %d has requests for quarantined keys, which end %v after the quarantine", group, home.QuarantineRetryInterval))
+	}
 	if s.shared.ShardMap.CountShards(group) == 0 {
 		return obstacles // A group without shards misses activations, and adopts them with its first shard.
 	}
 	for _, deployment := range s.GetDeployments() {
-		if manifest := deployment.Manifest; manifest.ProtocolVersion > 1 && len(manifest.Deadlines) == len(manifest.Programs) {
+		if runsOnSuccessor(deployment.Manifest) {
 			continue
 		}
 		var uses []string
@@ -59,10 +68,25 @@ func (s *State) listTransactionIDs(deployment *enginepb.Deployment) (ids []strin
 	return ids
 }
 
-// CheckConvertible returns an error that matches ErrNotConvertible if ListUpgradeObstacles has any.
-func (s *State) CheckConvertible() error {
+// runsOnSuccessor is false for the first three SDKs.
+func runsOnSuccessor(manifest *programpb.Manifest) bool {
+	return manifest.ProtocolVersion > 1 && len(manifest.Deadlines) == len(manifest.Programs)
+}
+
+// ExportForSuccessor is Export, but fails with ErrNotConvertible if ListUpgradeObstacles has any. The deployments of the first
+// three SDKs stay only for audits: they declare nothing and were never activated, so no rollback or child can start on them.
+func (s *State) ExportForSuccessor(scanValues ValueScanner, add func(*exportpb.Batch) error) error {
 	if obstacles := s.ListUpgradeObstacles(); len(obstacles) > 0 {
 		return fmt.Errorf("%w: %s", ErrNotConvertible, strings.Join(obstacles, "\n"))
 	}
-	return nil
+	return s.Export(scanValues, func(batch *exportpb.Batch) error {
+		for _, row := range batch.Header.GetDeployments() {
+			if !runsOnSuccessor(s.catalog.GetDeployment(row.Number).Manifest) {
+				row.Manifest, row.Activation, row.FirstActivation, row.ActivationTime, row.FirstActivationTime = nil, 0, 0, 0, 0
+				batch.Header.PastActivations = slices.DeleteFunc(batch.Header.PastActivations,
+					func(past *exportpb.Activation) bool { return bytes.Equal(past.Digest, row.Digest) })
+			}
+		}
+		return add(batch)
+	})
 }
