@@ -83,6 +83,17 @@ func (c *Client) requestClusterStatus(ctx context.Context, address string) (*rep
 	})
 }
 
+// GetNodeReport returns the report of the node at address, with its phases. It makes one attempt of at most five seconds.
+func (c *Client) GetNodeReport(ctx context.Context, address string) (*reprisev1.NodeReport, error) {
+	return runCall(ctx, c, c.requestNodeReport, address)
+}
+
+func (c *Client) requestNodeReport(ctx context.Context, address string) (*reprisev1.NodeReport, error) {
+	return queryNode(ctx, c, address, func(ctx context.Context, node *rpc.Node) (*reprisev1.NodeReport, error) {
+		return rpc.NewServiceClient(node, reprisev1connect.NewMonitoringServiceClient).GetNodeReport(ctx, &reprisev1.GetNodeReportRequest{IncludePhases: true})
+	})
+}
+
 // GetNodeStatus returns the state of the node at address. It makes one attempt of at most five seconds.
 func (c *Client) GetNodeStatus(ctx context.Context, address string) (*reprisev1.NodeStatus, error) {
 	return runCall(ctx, c, c.requestNodeStatus, address)

@@ -5,6 +5,10 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 ## Decisions
 
+### Format 7
+
+- [Measuring the phases of a resumption](phases-of-a-resumption.md)
+
 ### Format 6
 
 - [The last fixes of format 6: cost, regressions and checks](last-fixes-of-format-6.md)

@@ -1119,7 +1119,7 @@ type Activity struct {
 	AbortCount  uint64                 `protobuf:"varint,3,opt,name=abort_count,json=abortCount,proto3" json:"abort_count,omitempty"`
 	// Writes that a leader refused as overloaded.
 	OverloadCount uint64 `protobuf:"varint,4,opt,name=overload_count,json=overloadCount,proto3" json:"overload_count,omitempty"`
-	// From the proposal of the entry that starts or last resumes a transaction, to its outcome.
+	// From the proposal of the entry that starts or last resumes a transaction or a stage, to its outcome.
 	OutcomeLatency *LatencyHistogram `protobuf:"bytes,5,opt,name=outcome_latency,json=outcomeLatency,proto3" json:"outcome_latency,omitempty"`
 	// From the proposal of a log entry until the leader has applied it.
 	LogCommitLatency *LatencyHistogram `protobuf:"bytes,6,opt,name=log_commit_latency,json=logCommitLatency,proto3" json:"log_commit_latency,omitempty"`
@@ -1262,7 +1262,9 @@ func (x *LatencyHistogram) GetSumMicros() uint64 {
 }
 
 type GetNodeReportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Adds phases to the report.
+	IncludePhases bool `protobuf:"varint,1,opt,name=include_phases,json=includePhases,proto3" json:"include_phases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,13 +1299,22 @@ func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
 	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{12}
 }
 
+func (x *GetNodeReportRequest) GetIncludePhases() bool {
+	if x != nil {
+		return x.IncludePhases
+	}
+	return false
+}
+
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *ReplicaState          `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// What the process has done as leader since it started.
 	Activity *Activity `protobuf:"bytes,2,opt,name=activity,proto3" json:"activity,omitempty"`
 	// The latest state hashes that the replicas compare, in order of index.
-	StateHashes   []*IndexedStateHash `protobuf:"bytes,3,rep,name=state_hashes,json=stateHashes,proto3" json:"state_hashes,omitempty"`
+	StateHashes []*IndexedStateHash `protobuf:"bytes,3,rep,name=state_hashes,json=stateHashes,proto3" json:"state_hashes,omitempty"`
+	// Absent without include_phases.
+	Phases        *PhaseReport `protobuf:"bytes,4,opt,name=phases,proto3" json:"phases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1359,6 +1370,211 @@ func (x *NodeReport) GetStateHashes() []*IndexedStateHash {
 	return nil
 }
 
+func (x *NodeReport) GetPhases() *PhaseReport {
+	if x != nil {
+		return x.Phases
+	}
+	return nil
+}
+
+// PhaseReport tells where the time of the transactions went while the process led its group. Its counts never decrease.
+// They come from a sample, and each sample counts as often as the number of resumptions that it stands for.
+type PhaseReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The inclusive upper bounds of the buckets of every PhaseHistogram, except for the unbounded last one.
+	BucketBoundsMicros []uint64          `protobuf:"varint,1,rep,packed,name=bucket_bounds_micros,json=bucketBoundsMicros,proto3" json:"bucket_bounds_micros,omitempty"`
+	Resumptions        []*PhaseBreakdown `protobuf:"bytes,2,rep,name=resumptions,proto3" json:"resumptions,omitempty"`
+	// The parts of the log entries of those resumptions. It has no program and no trigger.
+	Entries       *PhaseBreakdown `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PhaseReport) Reset() {
+	*x = PhaseReport{}
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PhaseReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PhaseReport) ProtoMessage() {}
+
+func (x *PhaseReport) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PhaseReport.ProtoReflect.Descriptor instead.
+func (*PhaseReport) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PhaseReport) GetBucketBoundsMicros() []uint64 {
+	if x != nil {
+		return x.BucketBoundsMicros
+	}
+	return nil
+}
+
+func (x *PhaseReport) GetResumptions() []*PhaseBreakdown {
+	if x != nil {
+		return x.Resumptions
+	}
+	return nil
+}
+
+func (x *PhaseReport) GetEntries() *PhaseBreakdown {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// PhaseBreakdown divides durations into parts that add up to them.
+type PhaseBreakdown struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Program string                 `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
+	// start or wake_up.
+	Trigger string          `protobuf:"bytes,2,opt,name=trigger,proto3" json:"trigger,omitempty"`
+	Total   *PhaseHistogram `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
+	// In their usual order. A part counts only where it has occurred.
+	Parts         []*PhaseHistogram `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PhaseBreakdown) Reset() {
+	*x = PhaseBreakdown{}
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PhaseBreakdown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PhaseBreakdown) ProtoMessage() {}
+
+func (x *PhaseBreakdown) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PhaseBreakdown.ProtoReflect.Descriptor instead.
+func (*PhaseBreakdown) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PhaseBreakdown) GetProgram() string {
+	if x != nil {
+		return x.Program
+	}
+	return ""
+}
+
+func (x *PhaseBreakdown) GetTrigger() string {
+	if x != nil {
+		return x.Trigger
+	}
+	return ""
+}
+
+func (x *PhaseBreakdown) GetTotal() *PhaseHistogram {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *PhaseBreakdown) GetParts() []*PhaseHistogram {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+type PhaseHistogram struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// docs/monitoring.md lists the names.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// One count per bucket, without the lower buckets. It is empty if all are zero.
+	Counts []uint64 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// The sum of the durations, by the bucket of the total that each was part of. It is as long as counts.
+	SumsMicros    []uint64 `protobuf:"varint,3,rep,packed,name=sums_micros,json=sumsMicros,proto3" json:"sums_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PhaseHistogram) Reset() {
+	*x = PhaseHistogram{}
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PhaseHistogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PhaseHistogram) ProtoMessage() {}
+
+func (x *PhaseHistogram) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PhaseHistogram.ProtoReflect.Descriptor instead.
+func (*PhaseHistogram) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PhaseHistogram) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PhaseHistogram) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *PhaseHistogram) GetSumsMicros() []uint64 {
+	if x != nil {
+		return x.SumsMicros
+	}
+	return nil
+}
+
 type IndexedStateHash struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -1369,7 +1585,7 @@ type IndexedStateHash struct {
 
 func (x *IndexedStateHash) Reset() {
 	*x = IndexedStateHash{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[14]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1597,7 @@ func (x *IndexedStateHash) String() string {
 func (*IndexedStateHash) ProtoMessage() {}
 
 func (x *IndexedStateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[14]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1610,7 @@ func (x *IndexedStateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexedStateHash.ProtoReflect.Descriptor instead.
 func (*IndexedStateHash) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IndexedStateHash) GetIndex() uint64 {
@@ -1528,13 +1744,29 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\x10LatencyHistogram\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x1d\n" +
 	"\n" +
-	"sum_micros\x18\x02 \x01(\x04R\tsumMicros\"\x16\n" +
-	"\x14GetNodeReportRequest\"\xaf\x01\n" +
+	"sum_micros\x18\x02 \x01(\x04R\tsumMicros\"=\n" +
+	"\x14GetNodeReportRequest\x12%\n" +
+	"\x0einclude_phases\x18\x01 \x01(\bR\rincludePhases\"\xe0\x01\n" +
 	"\n" +
 	"NodeReport\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.reprise.v1.ReplicaStateR\x05state\x120\n" +
 	"\bactivity\x18\x02 \x01(\v2\x14.reprise.v1.ActivityR\bactivity\x12?\n" +
-	"\fstate_hashes\x18\x03 \x03(\v2\x1c.reprise.v1.IndexedStateHashR\vstateHashes\"<\n" +
+	"\fstate_hashes\x18\x03 \x03(\v2\x1c.reprise.v1.IndexedStateHashR\vstateHashes\x12/\n" +
+	"\x06phases\x18\x04 \x01(\v2\x17.reprise.v1.PhaseReportR\x06phases\"\xb3\x01\n" +
+	"\vPhaseReport\x120\n" +
+	"\x14bucket_bounds_micros\x18\x01 \x03(\x04R\x12bucketBoundsMicros\x12<\n" +
+	"\vresumptions\x18\x02 \x03(\v2\x1a.reprise.v1.PhaseBreakdownR\vresumptions\x124\n" +
+	"\aentries\x18\x03 \x01(\v2\x1a.reprise.v1.PhaseBreakdownR\aentries\"\xa8\x01\n" +
+	"\x0ePhaseBreakdown\x12\x18\n" +
+	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x18\n" +
+	"\atrigger\x18\x02 \x01(\tR\atrigger\x120\n" +
+	"\x05total\x18\x03 \x01(\v2\x1a.reprise.v1.PhaseHistogramR\x05total\x120\n" +
+	"\x05parts\x18\x04 \x03(\v2\x1a.reprise.v1.PhaseHistogramR\x05parts\"]\n" +
+	"\x0ePhaseHistogram\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1f\n" +
+	"\vsums_micros\x18\x03 \x03(\x04R\n" +
+	"sumsMicros\"<\n" +
 	"\x10IndexedStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x04R\x04hash*a\n" +
@@ -1567,7 +1799,7 @@ func file_reprise_v1_monitoring_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_reprise_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_v1_monitoring_proto_goTypes = []any{
 	(Health)(0),                     // 0: reprise.v1.Health
 	(SkipReason)(0),                 // 1: reprise.v1.SkipReason
@@ -1585,7 +1817,10 @@ var file_reprise_v1_monitoring_proto_goTypes = []any{
 	(*LatencyHistogram)(nil),        // 13: reprise.v1.LatencyHistogram
 	(*GetNodeReportRequest)(nil),    // 14: reprise.v1.GetNodeReportRequest
 	(*NodeReport)(nil),              // 15: reprise.v1.NodeReport
-	(*IndexedStateHash)(nil),        // 16: reprise.v1.IndexedStateHash
+	(*PhaseReport)(nil),             // 16: reprise.v1.PhaseReport
+	(*PhaseBreakdown)(nil),          // 17: reprise.v1.PhaseBreakdown
+	(*PhaseHistogram)(nil),          // 18: reprise.v1.PhaseHistogram
+	(*IndexedStateHash)(nil),        // 19: reprise.v1.IndexedStateHash
 }
 var file_reprise_v1_monitoring_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.ClusterStatus.health:type_name -> reprise.v1.Health
@@ -1606,16 +1841,21 @@ var file_reprise_v1_monitoring_proto_depIdxs = []int32{
 	13, // 15: reprise.v1.Activity.log_commit_latency:type_name -> reprise.v1.LatencyHistogram
 	7,  // 16: reprise.v1.NodeReport.state:type_name -> reprise.v1.ReplicaState
 	12, // 17: reprise.v1.NodeReport.activity:type_name -> reprise.v1.Activity
-	16, // 18: reprise.v1.NodeReport.state_hashes:type_name -> reprise.v1.IndexedStateHash
-	2,  // 19: reprise.v1.MonitoringService.GetClusterStatus:input_type -> reprise.v1.GetClusterStatusRequest
-	14, // 20: reprise.v1.MonitoringService.GetNodeReport:input_type -> reprise.v1.GetNodeReportRequest
-	3,  // 21: reprise.v1.MonitoringService.GetClusterStatus:output_type -> reprise.v1.ClusterStatus
-	15, // 22: reprise.v1.MonitoringService.GetNodeReport:output_type -> reprise.v1.NodeReport
-	21, // [21:23] is the sub-list for method output_type
-	19, // [19:21] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 18: reprise.v1.NodeReport.state_hashes:type_name -> reprise.v1.IndexedStateHash
+	16, // 19: reprise.v1.NodeReport.phases:type_name -> reprise.v1.PhaseReport
+	17, // 20: reprise.v1.PhaseReport.resumptions:type_name -> reprise.v1.PhaseBreakdown
+	17, // 21: reprise.v1.PhaseReport.entries:type_name -> reprise.v1.PhaseBreakdown
+	18, // 22: reprise.v1.PhaseBreakdown.total:type_name -> reprise.v1.PhaseHistogram
+	18, // 23: reprise.v1.PhaseBreakdown.parts:type_name -> reprise.v1.PhaseHistogram
+	2,  // 24: reprise.v1.MonitoringService.GetClusterStatus:input_type -> reprise.v1.GetClusterStatusRequest
+	14, // 25: reprise.v1.MonitoringService.GetNodeReport:input_type -> reprise.v1.GetNodeReportRequest
+	3,  // 26: reprise.v1.MonitoringService.GetClusterStatus:output_type -> reprise.v1.ClusterStatus
+	15, // 27: reprise.v1.MonitoringService.GetNodeReport:output_type -> reprise.v1.NodeReport
+	26, // [26:28] is the sub-list for method output_type
+	24, // [24:26] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_monitoring_proto_init() }
@@ -1631,7 +1871,7 @@ func file_reprise_v1_monitoring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_monitoring_proto_rawDesc), len(file_reprise_v1_monitoring_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -232,6 +232,7 @@ func TestPlayersShareTraceOnRunningCluster(t *testing.T) {
 	for range directories {
 		assertContains(t, <-outputs, "check passed for this shard")
 	}
+	assertContains(t, readFile(t, directories[0], "summary.json"), `"trigger": "wake_up"`, `"name": "replication"`)
 	assertContains(t, runFreight(t, 0, text, "check", "-", directories[0], directories[1]), "check passed: 120 contracts")
 	assertContains(t, runFreight(t, 1, text, "check", "-", directories[0]), "has no line")
 }
@@ -285,4 +286,5 @@ func TestBenchEndsWithResultLine(t *testing.T) {
 		result.AttestedPercent == nil || *result.AttestedPercent == 0 || result.StealSeconds == nil {
 		t.Errorf("bench returned %v and printed %s after:\n%s", err, output, &log)
 	}
+	assertContains(t, log.String(), "resumptions of settle after a wake_up", "  admission ", "  fetch ", "  attestation ", "  confirmation ", "  apply_queue ")
 }

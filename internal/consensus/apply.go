@@ -162,10 +162,11 @@ func (n *Node) applyEntry(committed *raftpb.Entry) {
 		// for MaxUnappliedBytes, because it still counts that one as pending.
 		n.changeTerm = 0
 	}
+	delivered := entry{logPosition: n.applied, data: data}
 	if data != nil {
-		n.notifyProposer(n.applied)
+		delivered.times = n.notifyProposer(n.applied)
 	}
-	n.deliverEntry(entry{n.applied, data})
+	n.deliverEntry(delivered)
 }
 
 func (n *Node) applyMembershipChange(entry *raftpb.Entry) {

@@ -26,6 +26,8 @@ type Client struct {
 
 	applied logPosition
 	early   earlyEntries
+	// entryTimes belongs to the entry at applied.
+	entryTimes EntryTimes
 	// applyDuration is the time spent applying entries since the last snapshot was begun or installed.
 	applyDuration time.Duration
 	// membership is the configuration as of applied.

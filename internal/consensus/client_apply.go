@@ -77,6 +77,7 @@ func (c *Client) applyEntry(next entry) {
 		gate.unappliedBytes.Add(-int64(len(next.data)))
 	}
 	startTime := c.stage.Now()
+	c.setEntryTimes(next.times, startTime)
 	c.config.Application.Apply(next.index, next.term, next.data)
 	c.applyDuration += c.stage.Now() - startTime
 	if isFirstOfTerm {

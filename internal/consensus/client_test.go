@@ -162,6 +162,8 @@ type withholdingStage struct {
 	callbacks []func()
 }
 
+func (*withholdingStage) Now() time.Duration { return 0 }
+
 func (s *withholdingStage) PostTo(_ platform.StageID, callback func()) {
 	s.callbacks = append(s.callbacks, callback)
 }

@@ -18,6 +18,8 @@ const maxUnappliedBudgets = 4
 type entry struct {
 	logPosition
 	data []byte
+	// times is nil unless the entry is a proposal of this node.
+	times *EntryTimes
 }
 
 // event is a committed entry, or a function that the Client runs after the earlier entries.
@@ -109,7 +111,7 @@ func (n *Node) announceEntries(entries []*raftpb.Entry) {
 		}
 		if data, _ := decompressEntry(appended); data != nil {
 			budget.chargeEntry(data)
-			announced := entry{logPosition{term: appended.GetTerm(), index: appended.GetIndex()}, data}
+			announced := entry{logPosition: logPosition{term: appended.GetTerm(), index: appended.GetIndex()}, data: data}
 			next.appendedEntries = append(next.appendedEntries, announced)
 			n.deliveries.announced.addEntry(announced)
 		}

@@ -185,6 +185,7 @@ func (n *Node) handleReady() {
 	}
 	previousCommit := n.hardState.commit
 	n.updateRaftState(&ready)
+	n.recordCommits()
 	deferredSlots := n.getDeferredSlots(previousCommit)
 	for _, message := range ready.Messages {
 		switch message.GetType() {

@@ -65,10 +65,11 @@ func (p *Proposer) Propose(data []byte, notifiedSlots uint32, onCommit func(inde
 	buffer := proposalBuffers.Get().(*bytes.Buffer)
 	buffer.Reset()
 	buffer.Write(data)
+	times := &EntryTimes{ProposeTime: p.stage.Now()}
 	p.stage.PostTo(platform.StageLog, func() {
 		if p.queue.gate == p.gate {
 			p.queue.buffers = append(p.queue.buffers, buffer)
-			p.queue.undelivered = append(p.queue.undelivered, acceptedProposal{notifiedSlots, onCommit})
+			p.queue.undelivered = append(p.queue.undelivered, acceptedProposal{notifiedSlots, onCommit, times})
 		}
 	})
 	return nil
@@ -89,6 +90,7 @@ type proposalQueue struct {
 type acceptedProposal struct {
 	notifiedSlots uint32
 	onCommit      func(index uint64)
+	times         *EntryTimes
 }
 
 // replaceProposalGate is called when the term or the leader changes.
@@ -113,6 +115,7 @@ func (n *Node) submitProposals() {
 	for isOpen && len(q.buffers) > 0 && n.submitProposal(q.buffers[0].Bytes()) {
 		proposalBuffers.Put(q.buffers[0])
 		q.buffers = slices.Delete(q.buffers, 0, 1)
+		q.recordAppend(n.stage.Now())
 	}
 }
 
@@ -123,13 +126,14 @@ func (n *Node) submitProposal(data []byte) (isAppended bool) {
 }
 
 // notifyProposer is called for each committed entry with a payload. Those of the gate's term are its proposals.
-func (n *Node) notifyProposer(committed logPosition) {
+func (n *Node) notifyProposer(committed logPosition) (times *EntryTimes) {
 	q := &n.proposals
 	if q.gate == nil || q.gate.term != committed.term {
-		return
+		return nil
 	}
 	if onCommit := q.undelivered[0].onCommit; onCommit != nil {
 		n.stage.PostTo(platform.StageScheduling, func() { onCommit(committed.index) })
 	}
-	q.undelivered = q.undelivered[1:]
+	times, q.undelivered = q.undelivered[0].times, q.undelivered[1:]
+	return times
 }

@@ -120,7 +120,10 @@ func (n *Node) submitWrite() {
 		last, err := write.storeDurably(&n.config, n.log, n.writer.marker)
 		// Measured here, it does not include the wait for a busy loop.
 		duration := max(1, n.stage.Now()-startTime)
-		return func() { n.finishWrite(last, duration, err) }
+		return func() {
+			n.proposals.recordSync(startTime, duration)
+			n.finishWrite(last, duration, err)
+		}
 	})
 }
 

@@ -225,7 +225,7 @@ func (r *Replica) distributeResult(position logPosition, entry *enginepb.Entry, 
 	r.replayTasks.Flush()
 	r.replayer.DeleteReplays(result.Ended)
 	if serving := r.leadership.leader; serving != nil {
-		serving.HandleApplied(index, stateHash, entry, result, r.config.Statistics.prepareOwnEntry(entry, result))
+		serving.HandleApplied(index, stateHash, entry, result, r.prepareOwnEntry(index, entry, result))
 		// The watchers follow the Leader, whose AwaitConfirmation covers this entry only after HandleApplied.
 		r.watchers.notifyOutcomes(result, serving.AwaitConfirmation)
 		if shardMap := state.GetShardMap(); shardMap != result.PreviousShardMap {

@@ -21,6 +21,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
+	"github.com/gendry-freight/reprise/internal/replica/phases"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/replica/relay"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
@@ -79,6 +80,10 @@ type Replica struct {
 	checkpoints   *checkpointer
 	rows          *rowWriter
 	archive       *archiveHost
+
+	// sampler and tracer belong to the latest Leader. Only the scheduling stage calls tracer.
+	sampler phases.Sampler
+	tracer  *phases.Tracer
 
 	// unpostedFrames is confined to the scheduling stage.
 	unpostedFrames []receivedFrame

@@ -76,6 +76,7 @@ func (r *Replica) startLeading(term uint64) {
 			Settings: config.Settings,
 			Logger:   config.Logger, Log: newObservedLog(proposer, config.Observer),
 			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher, MemoryLimits: config.getMemoryLimits(),
+			Phases:             r.beginTermStatistics(),
 			InheritsRevocation: r.revocations.HasUncoveredRevocation(),
 			ArchiveEpoch:       r.archive.getLatestPoint().GetEpoch(), ArchiveLease: r.archive.lease,
 		},

@@ -11,7 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/replica/phases"
 )
 
 // Programs choose their own abort codes. The first maxProgramCodeCount are counted separately, and further ones, like
@@ -49,7 +49,9 @@ type Statistics struct {
 	counts      Counts
 	abortCounts map[string]*uint64
 	term        uint64
-	sampler     latencySampler
+
+	// Phases has a mutex of its own.
+	Phases phases.Recorder
 }
 
 // NewStatistics returns Statistics whose counts are zero.
@@ -89,72 +91,46 @@ func (s *Statistics) recordTerm(term uint64) {
 	if s.term != 0 {
 		s.counts.TermChangeCount++
 	}
-	// Another leader may have resumed the sampled transactions.
-	s.term, s.sampler = term, latencySampler{}
+	s.term = term
 }
 
 // entryEvents is what Statistics counts of an entry. It shares no memory with the entry.
 type entryEvents struct {
-	startCount, fullyAttestedCommitCount int
-	// resumedHashes includes the starts. Each hash is a result of computeSampleHash.
-	resumedHashes []uint64
-	outcomes      []outcomeEvent
+	startCount, commitCount, fullyAttestedCommitCount int
+	abortCodes                                        []string
 }
 
-type outcomeEvent struct {
-	hash      uint64
-	errorCode string
+func newEntryEvents(entry *enginepb.Entry, result *engine.Result) *entryEvents {
+	events := &entryEvents{startCount: len(entry.Starts), fullyAttestedCommitCount: result.FullyAttestedCommitCount}
+	for _, outcome := range result.Block.Outcomes {
+		if outcome.ErrorCode == "" {
+			events.commitCount++
+		} else {
+			events.abortCodes = append(events.abortCodes, strings.Clone(outcome.ErrorCode))
+		}
+	}
+	return events
 }
 
-// prepareOwnEntry returns the function that counts an entry which this node proposed commitDelay before now, or nil if
-// s is nil.
-func (s *Statistics) prepareOwnEntry(
-	entry *enginepb.Entry, result *engine.Result,
-) func(now, commitDelay time.Duration) {
-	if s == nil {
-		return nil
-	}
-	events := &entryEvents{
-		startCount: len(entry.Starts), fullyAttestedCommitCount: result.FullyAttestedCommitCount,
-		resumedHashes: make([]uint64, 0, len(entry.Starts)+len(result.Resumed)),
-		outcomes:      make([]outcomeEvent, len(result.Block.Outcomes)),
-	}
-	addResumption := func(id string) { events.resumedHashes = append(events.resumedHashes, computeSampleHash(id)) }
-	for _, start := range entry.Starts {
-		addResumption(start.Id)
-	}
-	stateview.VisitResumedIDs(result, addResumption)
-	for i, outcome := range result.Block.Outcomes {
-		events.outcomes[i] = outcomeEvent{computeSampleHash(outcome.Id), strings.Clone(outcome.ErrorCode)}
-	}
-	return func(now, commitDelay time.Duration) { s.recordOwnEntry(events, now, commitDelay) }
-}
-
-func (s *Statistics) recordOwnEntry(events *entryEvents, now, commitDelay time.Duration) {
+// recordOwnEntry counts an entry that this node has proposed commitDelay ago.
+func (s *Statistics) recordOwnEntry(events *entryEvents, commitDelay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	total := &s.counts
 	total.LogCommitLatency.ObserveLatency(commitDelay, 1)
 	total.StartCount += uint64(events.startCount)
+	total.CommitCount += uint64(events.commitCount)
 	total.FullyAttestedCommitCount += uint64(events.fullyAttestedCommitCount)
+	total.AbortCount += uint64(len(events.abortCodes))
+	for _, code := range events.abortCodes {
+		s.countAbortLocked(code)
+	}
+}
 
-	s.sampler.adaptPeriod(now, len(events.resumedHashes))
-	for _, hash := range events.resumedHashes {
-		s.sampler.recordResumption(hash, now-commitDelay)
-	}
-	for _, outcome := range events.outcomes {
-		if outcome.errorCode == "" {
-			total.CommitCount++
-		} else {
-			total.AbortCount++
-			s.countAbortLocked(outcome.errorCode)
-		}
-		// A deadline or a cancellation ends a wait, whose length says nothing about the cluster.
-		resumptionTime, isSampled := s.sampler.takeResumptionTime(outcome.hash)
-		if isSampled && outcome.errorCode != abortcode.Deadline && outcome.errorCode != abortcode.Cancelled {
-			total.OutcomeLatency.ObserveLatency(now-resumptionTime, s.sampler.getPeriod())
-		}
-	}
+func (s *Statistics) recordOutcomeLatency(latency time.Duration, weight uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.counts.OutcomeLatency.ObserveLatency(latency, weight)
 }
 
 func (s *Statistics) countAbortLocked(code string) {

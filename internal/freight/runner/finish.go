@@ -38,7 +38,7 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 		result.Decision.AddViolation(checker.RuleUnfinished, "%d writes were never acknowledged", unansweredWriteCount)
 	}
 	runSummary := summary.NewSummary(r.Index, result, r.samples)
-	runSummary.Restarts, runSummary.AttestedByAllPercent = r.restarts, r.attestations.getPercent()
+	runSummary.Restarts, runSummary.AttestedByAllPercent, runSummary.Phases = r.restarts, r.attestations.getPercent(), r.phases
 	if e.cluster != nil {
 		runSummary.DiskBytes = e.cluster.MeasureDiskUsage()
 	}

@@ -76,6 +76,9 @@ type Run struct {
 	samples          []summary.Sample
 	restarts         []*summary.Restart
 	attestations     attestationCounter
+	// initialReports precedes time 0.
+	initialReports nodeReports
+	phases         []summary.PhaseTable
 	// finalBalances is set by Finish.
 	finalBalances []int64
 	// failure is why the trace was not played to its end.
@@ -174,6 +177,7 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 	if !isStarted || ctx.Err() != nil {
 		return nil, r.failure
 	}
+	r.phases = listPhaseTables(r.initialReports, e.requestNodeReports(ctx))
 	return r, nil
 }
 
@@ -202,6 +206,7 @@ func (r *Run) startClock(ctx context.Context) (trace.Clock, error) {
 	if r.BeforeStart != nil {
 		r.BeforeStart(ctx)
 	}
+	r.initialReports = e.requestNodeReports(ctx)
 	var epoch time.Time
 	var uncertainty time.Duration
 	for index, feedClient := range e.feeds {

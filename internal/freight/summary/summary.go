@@ -42,6 +42,8 @@ type Summary struct {
 	Restarts          []*Restart   `json:"restarts,omitzero"`
 	// AttestedByAllPercent is the share of the cluster's commits that all replicas attested, or nil if none was counted.
 	AttestedByAllPercent *float64 `json:"attested_by_all_percent"`
+	// Phases covers the whole cluster, from time 0 to the end of the drain. Only the first of several players has it.
+	Phases []PhaseTable `json:"phases,omitzero"`
 	Usage
 	Series []Second `json:"series"`
 }

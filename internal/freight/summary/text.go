@@ -21,6 +21,9 @@ func FormatLatency(latency trace.Time) string {
 // FormatText returns the summary for a terminal. Its last line states the result.
 func (s *Summary) FormatText() string {
 	var text strings.Builder
+	for index := range s.Phases {
+		s.Phases[index].writeText(&text)
+	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "contracts\t%d\n", s.ContractCount)
 	for _, outcome := range slices.Sorted(maps.Keys(s.OutcomeCounts)) {

@@ -77,9 +77,12 @@
 //   - reprise_fully_attested_commits_total: | Commits that all five replicas attested before the verdict.
 //   - reprise_write_errors_total: code; Starts, messages and cancellations that the leader answered with an error.
 //     overloaded counts refusals.
-//   - reprise_outcome_latency_seconds: | Histogram. From the proposal of the entry that starts a transaction, or ends its
-//     last wait for a message or timer, to its outcome. It includes fetches and lock waits, and leaves out deadlines and
-//     cancellations. Above about 1,000 starts and resumptions per second it is a weighted sample.
+//   - reprise_outcome_latency_seconds: | Histogram. From the proposal of the entry that starts a transaction or a stage,
+//     or ends its last wait for a message or timer, to the outcome of that transaction or stage. It includes fetches and
+//     lock waits, and leaves out deadlines and cancellations. Above about 1,000 starts and resumptions per second it is a
+//     weighted sample.
+//   - reprise_resumption_duration_seconds, reprise_phase_duration_seconds, reprise_entry_part_duration_seconds: program,
+//     trigger, phase, part; Histograms of that sample; see package phases. A series appears with its first observation.
 //   - reprise_log_commit_duration_seconds: | Histogram. From the proposal of a log entry until the leader has applied it.
 //   - reprise_fetches_total: endpoint, result; Attempts: ok, http_4xx, http_5xx, http_other, not_sent, lost,
 //     invalid_signature or reply_too_large.

@@ -44,6 +44,7 @@ func (c reportCollector) Collect(metrics chan<- prometheus.Metric) {
 	output.writeRole(report.State)
 	output.writeSizes(report.State)
 	output.writeCounts(counts)
+	output.writePhases(c.getPhaseReport())
 }
 
 type metricWriter chan<- prometheus.Metric
@@ -120,11 +121,16 @@ func (w metricWriter) writeCounts(counts replica.Counts) {
 
 // writeValue takes labels as pairs of a name and a value.
 func (w metricWriter) writeValue(valueType prometheus.ValueType, name, help string, value float64, labels []string) {
-	var names, values []string
+	description, values := describeMetric(name, help, labels)
+	w <- prometheus.MustNewConstMetric(description, valueType, value, values...)
+}
+
+func describeMetric(name, help string, labels []string) (description *prometheus.Desc, labelValues []string) {
+	var names []string
 	for pair := range slices.Chunk(labels, 2) {
-		names, values = append(names, pair[0]), append(values, pair[1])
+		names, labelValues = append(names, pair[0]), append(labelValues, pair[1])
 	}
-	w <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, names, nil), valueType, value, values...)
+	return prometheus.NewDesc(name, help, names, nil), labelValues
 }
 
 func (w metricWriter) writeGauge(name, help string, value float64, labels ...string) {
@@ -144,14 +150,20 @@ func (w metricWriter) writeFlag(name, help string, isSet bool, labels ...string)
 }
 
 func (w metricWriter) writeHistogram(name, help string, histogram replica.LatencyHistogram) {
+	w.writeBuckets(name, help, activity.BucketBoundsMicros, 1, histogram.Counts[:], histogram.SumMicros)
+}
+
+// writeBuckets writes a histogram with every stride-th of boundsMicros. counts has a further bucket without a bound.
+func (w metricWriter) writeBuckets(name, help string, boundsMicros []uint64, stride int, counts []uint64, sumMicros uint64, labels ...string) {
 	const microsPerSecond = float64(time.Second / time.Microsecond)
 	var totalCount uint64
 	buckets := map[float64]uint64{}
-	for bucket, count := range histogram.Counts {
+	for bucket, count := range counts {
 		totalCount += count
-		if bucket < len(activity.BucketBoundsMicros) {
-			buckets[float64(activity.BucketBoundsMicros[bucket])/microsPerSecond] = totalCount
+		if bucket < len(boundsMicros) && bucket%stride == 0 {
+			buckets[float64(boundsMicros[bucket])/microsPerSecond] = totalCount
 		}
 	}
-	w <- prometheus.MustNewConstHistogram(prometheus.NewDesc(name, help, nil, nil), totalCount, float64(histogram.SumMicros)/microsPerSecond, buckets)
+	description, values := describeMetric(name, help, labels)
+	w <- prometheus.MustNewConstHistogram(description, totalCount, float64(sumMicros)/microsPerSecond, buckets, values...)
 }

@@ -74,8 +74,11 @@ type service struct {
 	cluster *clusterMonitor
 }
 
-func (s service) GetNodeReport(context.Context, *reprisev1.GetNodeReportRequest) (*reprisev1.NodeReport, error) {
+func (s service) GetNodeReport(_ context.Context, request *reprisev1.GetNodeReportRequest) (*reprisev1.NodeReport, error) {
 	report, _, _ := s.node.getReport()
+	if request.IncludePhases {
+		report.Phases = s.node.getPhaseReport()
+	}
 	return report, nil
 }
 

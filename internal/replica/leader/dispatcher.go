@@ -112,6 +112,7 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 		term: term.New(stage), scheduler: scheduler.New(stage.Now(), c.Settings.MaxBacklog),
 		proposals: proposals.NewQueue(stage, time.Duration(c.Settings.BatchInterval)),
 	}
+	d.proposals.Phases = c.Phases
 	d.tasks = taskqueue.New(taskqueue.Config{
 		Loop: stage, Executor: c.Executor, Interval: c.Settings.GetWorkerBatchInterval(), GetLoad: d.scheduler.GetLoad,
 		IsRemoved: func(deployment uint32) bool { return d.state.GetDeployment(deployment).Number == 0 },
@@ -289,6 +290,7 @@ func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 	// The gate is next, so that the outputs of the other components wait for the confirmation of this entry.
 	d.outputs.HandleApplied(index, stateHash)
 	d.outputs.RunIfConfirmed(func() {
+		d.proposals.Phases.HandleConfirmed(index)
 		d.link.PostToState(func(*stateview.Copier) { d.confirmOutputs(index, stateHash) })
 	})
 	// The outboxes are measured before the entry's callbacks and admission, which may propose a step.

@@ -19,6 +19,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
 	"github.com/gendry-freight/reprise/internal/replica/leader/term"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
+	"github.com/gendry-freight/reprise/internal/replica/phases"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
@@ -80,6 +81,8 @@ type DispatcherConfig struct {
 	// ArchiveEpoch is that of the last entry, or zero. ArchiveLease is that of archive.Config.
 	ArchiveEpoch uint64
 	ArchiveLease *platform.Lease
+	// Phases may be nil.
+	Phases *phases.Tracer
 }
 
 // GroupStatus is what the dispatcher needs to know besides the state.
@@ -189,16 +192,16 @@ func (l *Leader) Submit(r *admission.Request, done func([]request.WriteResult, *
 }
 
 // HandleApplied must be called for each applied entry that has a payload, after its block was appended to the history.
-// stateHash is State.GetAttestedHash. observeDelay, unless nil, is called on the scheduling stage.
+// stateHash is State.GetAttestedHash. observeEntry, unless nil, is called on the scheduling stage.
 func (l *Leader) HandleApplied(
 	index, stateHash uint64, entry *enginepb.Entry, result *engine.Result,
-	observeDelay func(now, commitDelay time.Duration),
+	observeEntry func(proposed *enginepb.Entry, commitDelay time.Duration),
 ) {
 	applied := l.copier.CopyEntry(index, stateHash, entry, result)
 	storeBacklog := l.getStoreBacklog()
 	l.postToDispatcher(func(d *dispatcher) {
-		if observeDelay != nil {
-			observeDelay(d.stage.Now(), d.proposals.GetCommitDelay())
+		if observeEntry != nil {
+			observeEntry(d.proposals.GetOldestProposed(), d.proposals.GetCommitDelay())
 		}
 		d.storeBacklog = storeBacklog
 		d.handleApplied(applied)

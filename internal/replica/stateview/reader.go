@@ -169,13 +169,6 @@ func (Reader) ViewReplays(result *engine.Result) iter.Seq2[int, Transaction] {
 	}
 }
 
-// VisitResumedIDs calls visit with the ID of each transaction in result.Resumed.
-func VisitResumedIDs(result *engine.Result, visit func(id string)) {
-	for _, t := range result.Resumed {
-		visit(t.Id)
-	}
-}
-
 // FindLastHeld returns the last transaction that the entry has put on hold, if it is still held.
 func (Reader) FindLastHeld(result *engine.Result) (view Transaction, exists bool) {
 	if t := result.LastHeld; t != nil && t.IsHeld() {

@@ -1,7 +1,7 @@
 // Package stateview presents the applied state as plain values that do not depend on the engine's layout.
 //
 // A Reader returns values that share memory with the state, and a Copier returns values that another stage may keep.
-// Both run on the state stage. reader.go is the only file outside the engine that uses engine.Transaction.
+// Both run on the state stage. reader.go and wait.go are the only files outside the engine that use engine.Transaction.
 package stateview
 
 import (

@@ -133,7 +133,7 @@ func (a *Controller) GetBacklog() Backlog {
 // AdmitRequest calls done once each write of r has a result. The caller awaits its confirmation.
 func (a *Controller) AdmitRequest(r *Request, done func([]request.WriteResult)) {
 	a.lastRequest++
-	r.number, r.done = a.lastRequest, done
+	r.number, r.done, r.arrivalTime = a.lastRequest, done, a.Loop.Now()
 	a.requests[r.number] = r
 	refusals := a.updateRefusals()
 	for i := range r.writes {
@@ -297,6 +297,9 @@ func (a *Controller) reserveCommand(w *write, byteCount int) *proposedWrites {
 		a.batches.Push(a.lastBatch)
 	}
 	w.isProposed = true
+	if w.request != nil {
+		a.Proposals.Phases.RecordWrite(entry, w.start, w.message, w.request.arrivalTime)
+	}
 	return a.lastBatch
 }
 

@@ -27,6 +27,8 @@ type messageDigest = [16]byte
 type Request struct {
 	number uint64
 	writes []write
+	// arrivalTime is the call of AdmitRequest.
+	arrivalTime time.Duration
 	// sources and results are parallel. writes omits those that NewRequest has refused.
 	sources []request.Write
 	results []request.WriteResult

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/phases"
 )
 
 // fetchAttempt is one call of Fetcher.Fetch.
@@ -77,6 +78,7 @@ func (f *Scheduler) beginAttempt(attempt *fetchAttempt) {
 		attempt.entry = f.ledger.addAttempt(job, f.Loop.Now()+attempt.timeout)
 	}
 	attempt.job.queue.begunCount++
+	f.Proposals.Phases.BeginPhase(attempt.job.Transaction.Number, phases.Fetch)
 	f.Fetcher.Fetch(attempt.request, attempt.done)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/phases"
 )
 
 // maxBlockingCount bounds the work of one call of blockJobs, and its updates that are not applied yet.
@@ -14,6 +15,7 @@ const maxBlockingCount = 2048
 const maxSlotWait = time.Second
 
 func (f *Scheduler) queueFreshJob(job *Job) {
+	f.Proposals.Phases.BeginPhase(job.Transaction.Number, phases.FetchQueue)
 	job.queueTime = f.Loop.Now()
 	job.queue.fresh.Push(job)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/pacer"
+	"github.com/gendry-freight/reprise/internal/replica/phases"
 )
 
 const (
@@ -32,6 +33,9 @@ const (
 // Queue batches the commands of all components into entries, and keeps each entry until it is applied.
 // It depends on none of those components.
 type Queue struct {
+	// Phases measures how long the commands of sampled transactions wait. It may be nil.
+	Phases *phases.Tracer
+
 	loop  platform.Loop
 	pacer *pacer.Pacer
 	// open collects commands, or is nil. sealed are full, and unapplied are proposed.
@@ -85,6 +89,7 @@ func (q *Queue) AddRowBytes(byteCount int) { q.open.rowBytes += byteCount }
 
 // AddRow is AddRowBytes for the transaction with the given number, which counts once per entry, and only if it is large.
 func (q *Queue) AddRow(transaction uint64, rowBytes int) {
+	q.Phases.RecordCommand(transaction)
 	if rowBytes <= engine.MaxFreeRecordBytes || q.open.largeRows[transaction] {
 		return
 	}
@@ -238,6 +243,9 @@ func (q *Queue) GetTotalBytes() int { return q.appliedBytes + q.queuedBytes }
 
 // GetReplicationDelay returns the time that the last committed entry took to commit. It omits the wait for Apply.
 func (q *Queue) GetReplicationDelay() time.Duration { return q.replicationDelay }
+
+// GetOldestProposed returns the entry that is applied next, as ReserveEntry returned it.
+func (q *Queue) GetOldestProposed() *enginepb.Entry { return &q.unapplied.Peek().entry }
 
 // GetCommitDelay returns for how long the oldest proposed entry has been unapplied.
 func (q *Queue) GetCommitDelay() time.Duration {
