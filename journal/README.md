@@ -5,6 +5,10 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 ## Decisions
 
+### Format 7
+
+- [A model of intents and of reads in one pass](model-of-intents.md)
+
 ### Format 6
 
 - [The last fixes of format 6: cost, regressions and checks](last-fixes-of-format-6.md)
