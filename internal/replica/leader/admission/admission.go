@@ -133,7 +133,7 @@ func (a *Controller) GetBacklog() Backlog {
 // AdmitRequest calls done once each write of r has a result. The caller awaits its confirmation.
 func (a *Controller) AdmitRequest(r *Request, done func([]request.WriteResult)) {
 	a.lastRequest++
-	r.number, r.done = a.lastRequest, done
+	r.number, r.done, r.arrivalTime = a.lastRequest, done, a.Loop.Now()
 	a.requests[r.number] = r
 	refusals := a.updateRefusals()
 	for i := range r.writes {
@@ -213,7 +213,6 @@ func (a *Controller) beginMessage(w *write) {
 		a.lastPublication = max(a.lastPublication+1, uint64(a.GetTime()))
 		w.message.PublicationSequence = a.lastPublication
 	}
-	a.pinPayload(w)
 	a.messageLookups = append(a.messageLookups, w)
 }
 
@@ -297,6 +296,9 @@ func (a *Controller) reserveCommand(w *write, byteCount int) *proposedWrites {
 		a.batches.Push(a.lastBatch)
 	}
 	w.isProposed = true
+	if w.request != nil {
+		a.Proposals.Phases.RecordWrite(entry, w.start, w.message, w.request.arrivalTime)
+	}
 	return a.lastBatch
 }
 
@@ -433,13 +435,5 @@ func (a *Controller) FailRequests() {
 			}
 		}
 		r.done(r.results)
-	}
-}
-
-// pinPayload makes a message that a worker of protocol 1 validates decode by that protocol's rules. Its receiver may
-// migrate to a rebuild first, which must accept what was acknowledged.
-func (a *Controller) pinPayload(w *write) {
-	if a.State.GetDeployment(a.State.FindRoute(w.queue.kind, w.source.Name)).ProtocolVersion == 1 {
-		w.message.Content.Payload = w.pinnedPayload
 	}
 }
