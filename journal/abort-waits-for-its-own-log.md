@@ -47,7 +47,7 @@ Measured with an S3 service in memory at 150 ms, on four shared cores, from a pa
 | 2 | 1 s | 20 | 483 ms | | 508 ms |
 | 2 | 23 ms | 869 | 441 ms | 540 ms | 589 ms |
 
-Without the overlap alone (`serial-uploads`), the slowest of 60 payments in the simulator takes SERIALMS. The limit is two rounds and one epoch, 325 ms.
+Without the overlap alone (`serial-uploads`), the slowest of 60 payments in the simulator takes 727 ms. The limit is two rounds and one epoch, 325 ms.
 A payment that also locks a key in another group took up to 614 ms in the simulator.
 
 **A wrong first version.** Each waiting abort kept the epochs at 25 ms, also during an outage. With the simulator's smallest logs, those entries outran the upload of a snapshot,

@@ -14,7 +14,7 @@ func TestErrorCodesEqualThoseOfTheAPI(t *testing.T) {
 		0: 0, request.InvalidArgument: InvalidArgument, request.NotFound: NotFound, request.NotLeader: NotLeader,
 		request.Unavailable: Unavailable, request.Overloaded: Overloaded, request.OutcomeUnknown: OutcomeUnknown,
 		request.FailedPrecondition: FailedPrecondition, request.Internal: Internal, request.Conflict: Conflict,
-		request.AlreadyUsed: AlreadyUsed, request.DataLoss: DataLoss,
+		request.AlreadyUsed: AlreadyUsed, request.DataLoss: DataLoss, request.ArchiveUnavailable: ArchiveUnavailable,
 		request.Unauthenticated: Unauthenticated, request.PermissionDenied: PermissionDenied,
 	}
 	if len(apiCodes) != len(reprisev1.ErrorCode_name) {
