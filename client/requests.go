@@ -37,8 +37,8 @@ type UnresolvedRequest struct {
 	IsInDoubt, HasHeldID bool
 	// FirstSendTime is that of the first attempt that may have been processed, or zero if it is unknown.
 	FirstSendTime time.Time
-	// ExpiryTime is the earliest time at which the transaction may have expired, or zero. See [Client.ReleaseEndpoint].
-	ExpiryTime time.Time
+	// IsUnconfirmed means that its transaction awaits [Client.ConfirmTransactions].
+	IsUnconfirmed bool
 }
 
 // ListUnresolvedRequests yields the unresolved requests of all groups, except those whose first attempt is in flight.
@@ -74,9 +74,7 @@ func convertUnresolvedRequest(request *reprisev1.UnresolvedRequest) UnresolvedRe
 		TransactionID: request.TransactionId, Operation: request.Operation, Key: request.Key, Attempt: request.Attempt, Endpoint: request.Endpoint,
 		Body: request.Body, IsHeld: request.IsHeld, Cause: request.Cause, IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore,
 		IsInDoubt: request.IsInDoubt, HasHeldID: request.HasHeldId, Method: request.Method, Path: request.Path, Headers: request.Headers,
-	}
-	if request.ExpiryTimeMicros != 0 {
-		converted.ExpiryTime = time.UnixMicro(request.ExpiryTimeMicros)
+		IsUnconfirmed: request.IsUnconfirmed,
 	}
 	if request.FirstSendTimeMicros != 0 {
 		converted.FirstSendTime = time.UnixMicro(request.FirstSendTimeMicros)

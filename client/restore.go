@@ -39,29 +39,20 @@ func (c *Client) ListHeldRequests(ctx context.Context) (requests []UnresolvedReq
 
 // ReleaseEndpoint gives held requests the replies in processed, which must have every request that the endpoint's service
 // has processed since the backup. If the result has orphans, it fails with [ErrFailedPrecondition]. The call for the last
-// held endpoint ends all holds, and sends the other requests. Repeating the call is safe.
-//
-// A request stays held if its transaction's deadline precedes sourceStopTime, because the source has aborted that transaction.
-// The deadline of a start before the resumption counts from the cut, because it may be a repetition. The zero time stands for the present.
-func (c *Client) ReleaseEndpoint(ctx context.Context, endpoint string, processed []ProcessedRequest, sourceStopTime time.Time) (ReleaseResult, error) {
+// held endpoint ends all holds, and sends the other requests. Those of an unconfirmed transaction leave at its
+// [Client.ConfirmTransactions]. Repeating the call is safe.
+func (c *Client) ReleaseEndpoint(ctx context.Context, endpoint string, processed []ProcessedRequest) (ReleaseResult, error) {
 	return runRestoreCall(ctx, c, func(ctx context.Context, cluster reconcile.Cluster) (ReleaseResult, error) {
-		return reconcile.Release(ctx, cluster, endpoint, processed, getSourceStopTime(sourceStopTime))
+		return reconcile.Release(ctx, cluster, endpoint, processed)
 	})
 }
 
 // ReleaseEndpointAlone is [Client.ReleaseEndpoint], except that it does not wait for the other endpoints. A transaction that has
 // paid through one of those in the source can then pay through endpoint too.
-func (c *Client) ReleaseEndpointAlone(ctx context.Context, endpoint string, processed []ProcessedRequest, sourceStopTime time.Time) (ReleaseResult, error) {
+func (c *Client) ReleaseEndpointAlone(ctx context.Context, endpoint string, processed []ProcessedRequest) (ReleaseResult, error) {
 	return runRestoreCall(ctx, c, func(ctx context.Context, cluster reconcile.Cluster) (ReleaseResult, error) {
-		return reconcile.ReleaseAlone(ctx, cluster, endpoint, processed, getSourceStopTime(sourceStopTime))
+		return reconcile.ReleaseAlone(ctx, cluster, endpoint, processed)
 	})
-}
-
-func getSourceStopTime(chosen time.Time) time.Time {
-	if chosen.IsZero() {
-		return time.Now()
-	}
-	return chosen
 }
 
 // BookRequests is [Client.ReleaseEndpoint], except that it keeps the hold and sends nothing.
@@ -71,8 +62,7 @@ func (c *Client) BookRequests(ctx context.Context, endpoint string, processed []
 	})
 }
 
-// ResumeRestore starts the timers of a restored cluster. It fails with [ErrFailedPrecondition] while a held request is in
-// doubt. Repeating the call is safe.
+// ResumeRestore starts the timers of a restored cluster. Later starts need no confirmation. Repeating the call is safe.
 func (c *Client) ResumeRestore(ctx context.Context) error {
 	_, err := runRestoreCall(ctx, c, func(ctx context.Context, cluster reconcile.Cluster) (struct{}, error) {
 		return struct{}{}, reconcile.Resume(ctx, cluster)

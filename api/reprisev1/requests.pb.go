@@ -147,8 +147,8 @@ type UnresolvedRequest struct {
 	IsInDoubt bool `protobuf:"varint,11,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`
 	// The operator of a restore has dismissed an orphan of its transaction.
 	HasHeldId bool `protobuf:"varint,12,opt,name=has_held_id,json=hasHeldId,proto3" json:"has_held_id,omitempty"`
-	// A source cluster that has run until this time may have reached a deadline of the transaction. It is zero without a deadline.
-	ExpiryTimeMicros int64 `protobuf:"varint,16,opt,name=expiry_time_micros,json=expiryTimeMicros,proto3" json:"expiry_time_micros,omitempty"`
+	// After a lossy restore, nobody has confirmed its transaction yet.
+	IsUnconfirmed bool `protobuf:"varint,18,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	// It tells the sendings under one key apart: it changes after "send", with the program's retry after "failed", in a
 	// restore, and when the automatic retries of a request to an idempotent endpoint end.
 	Attempt       string `protobuf:"bytes,17,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -291,11 +291,11 @@ func (x *UnresolvedRequest) GetHasHeldId() bool {
 	return false
 }
 
-func (x *UnresolvedRequest) GetExpiryTimeMicros() int64 {
+func (x *UnresolvedRequest) GetIsUnconfirmed() bool {
 	if x != nil {
-		return x.ExpiryTimeMicros
+		return x.IsUnconfirmed
 	}
-	return 0
+	return false
 }
 
 func (x *UnresolvedRequest) GetAttempt() string {
@@ -715,7 +715,7 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\"s\n" +
 	"\x1eListUnresolvedRequestsResponse\x129\n" +
 	"\brequests\x18\x01 \x03(\v2\x1d.reprise.v1.UnresolvedRequestR\brequests\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xfe\x04\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xfd\x04\n" +
 	"\x11UnresolvedRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x10\n" +
@@ -733,12 +733,12 @@ const file_reprise_v1_requests_proto_rawDesc = "" +
 	"\x16first_send_time_micros\x18\n" +
 	" \x01(\x03R\x13firstSendTimeMicros\x12\x1e\n" +
 	"\vis_in_doubt\x18\v \x01(\bR\tisInDoubt\x12\x1e\n" +
-	"\vhas_held_id\x18\f \x01(\bR\thasHeldId\x12,\n" +
-	"\x12expiry_time_micros\x18\x10 \x01(\x03R\x10expiryTimeMicros\x12\x18\n" +
+	"\vhas_held_id\x18\f \x01(\bR\thasHeldId\x12%\n" +
+	"\x0eis_unconfirmed\x18\x12 \x01(\bR\risUnconfirmed\x12\x18\n" +
 	"\aattempt\x18\x11 \x01(\tR\aattempt\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"k\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x10\x10\x11\"k\n" +
 	"\x16ResolveRequestsRequest\x128\n" +
 	"\vresolutions\x18\x01 \x03(\v2\x16.reprise.v1.ResolutionR\vresolutions\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\x04R\x06callId\"\xca\x02\n" +

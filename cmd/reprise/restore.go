@@ -20,7 +20,7 @@ import (
 func newRestoreCommand() *cobra.Command {
 	command := newParentCommand("restore", "Create a new cluster from an archive or a backup, and resume it")
 	command.AddCommand(newRestorePlanCommand(), newRestoreSealCommand(), newRestoreOrphansCommand(), newRestoreNodeCommand(), newRestoreDevCommand(), newRestoreStatusCommand(),
-		newRestoreRequestsCommand(), newRestoreResolveCommand(), newRestoreReleaseCommand(), newRestoreResumeCommand())
+		newRestoreConfirmCommand(), newRestoreUnconfirmedCommand(), newRestoreRequestsCommand(), newRestoreResolveCommand(), newRestoreReleaseCommand(), newRestoreResumeCommand())
 	return command
 }
 

@@ -163,8 +163,12 @@ func printRestoreSteps(output io.Writer, summary restore.Summary) {
 		fmt.Fprintf(output, "The source has aborted %d transactions in its last moments. They abort again at 'reprise restore resume'.\n", summary.RepeatedAbortCount)
 	}
 	if summary.AbortCount > 0 {
-		fmt.Fprintf(output, "The source has aborted %d transactions after the cut. Their requests are held, and each is quarantined before it commits.\n",
+		fmt.Fprintf(output, "The source has aborted %d transactions after the cut. They neither send nor commit until 'reprise restore confirm --undo-abort'.\n",
 			summary.AbortCount)
+	}
+	if summary.LossCause != "" {
+		fmt.Fprintln(output, "No transaction sends or commits until its ID is confirmed. List every ID that its client has not seen abort or replaced, and run:\n"+
+			"  reprise restore confirm --file FILE")
 	}
 	listStart := summary.ListStartTime.Format(time.RFC3339)
 	if summary.MayInheritHolds {
@@ -176,7 +180,7 @@ func printRestoreSteps(output io.Writer, summary restore.Summary) {
 			listStart, summary.ListEndTime.Format(time.RFC3339))
 	}
 	for _, name := range summary.HeldEndpoints {
-		fmt.Fprintf(output, "  reprise restore release %s --processed FILE --source-stopped-at %s\n", quoteShellWord(name), formatCutTime(summary.StopTime))
+		fmt.Fprintf(output, "  reprise restore release %s --processed FILE\n", quoteShellWord(name))
 	}
 	if len(summary.HeldEndpoints) > 0 && summary.HasOrphanList {
 		fmt.Fprintln(output, "'reprise restore orphans' writes that file from the archive.")

@@ -79,13 +79,14 @@ func readProcessedRequests(path string) ([]client.ProcessedRequest, error) {
 type releaseOutput struct {
 	BookedCount      int      `json:"booked_count"`
 	SentCount        int      `json:"sent_count"`
+	UnconfirmedCount int      `json:"unconfirmed_count"`
 	HeldCount        int      `json:"held_count"`
 	AwaitedEndpoints []string `json:"awaited_endpoints,omitempty"`
 }
 
 func newRestoreReleaseCommand() *cobra.Command {
 	var flags clusterFlags
-	var listPath, stopTimeText string
+	var listPath string
 	var booksOnly, isAlone bool
 	command := &cobra.Command{
 		Use:   "release ENDPOINT --processed FILE",
@@ -101,27 +102,21 @@ shows. An empty file states that there is none.
 A held request with the same key and body gets the reply. If lines remain, the command prints these orphans and sends
 nothing. Add "assign_to": "KEY_OF_A_HELD_REQUEST" to each, or "dismiss": true and "transaction": "ID", and repeat it.
 
-A request stays held if the deadline of its transaction precedes --source-stopped-at, because the source has aborted
-that transaction. The deadline of a start before 'reprise restore resume' counts from the cut, because it may be
-a repetition. End the transaction with 'reprise tx terminate' if its client has seen an abort, or resolve the request.`,
+The requests of an unconfirmed transaction leave only at its 'reprise restore confirm'.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			processed, err := readProcessedRequests(listPath)
 			if err != nil {
 				return fmt.Errorf("--processed %s: %w", listPath, err)
 			}
-			stopTime, err := parseTimeFlag("source-stopped-at", stopTimeText)
-			if err != nil {
-				return err
-			}
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) (err error) {
 				var result client.ReleaseResult
 				if booksOnly {
 					result, err = cluster.BookRequests(ctx, arguments[0], processed)
 				} else if isAlone {
-					result, err = cluster.ReleaseEndpointAlone(ctx, arguments[0], processed, stopTime)
+					result, err = cluster.ReleaseEndpointAlone(ctx, arguments[0], processed)
 				} else {
-					result, err = cluster.ReleaseEndpoint(ctx, arguments[0], processed, stopTime)
+					result, err = cluster.ReleaseEndpoint(ctx, arguments[0], processed)
 				}
 				if err != nil {
 					fmt.Fprintf(command.ErrOrStderr(), "Booked %d replies and sent %d requests.\n", result.BookedCount, result.SentCount)
@@ -131,7 +126,7 @@ a repetition. End the transaction with 'reprise tx terminate' if its client has 
 					fmt.Fprintln(command.ErrOrStderr(), "Warning: the endpoint was not held, so orphans are not detected. Dismiss each line that is new and not yet booked.")
 				}
 				if flags.printsJSON {
-					return printJSON(command, releaseOutput{result.BookedCount, result.SentCount, len(result.Held), result.AwaitedEndpoints})
+					return printJSON(command, releaseOutput{result.BookedCount, result.SentCount, result.UnconfirmedCount, len(result.Held), result.AwaitedEndpoints})
 				}
 				if booksOnly && !result.WasReleased {
 					fmt.Fprintf(command.OutOrStdout(), "Booked %d replies; %s stays held.\n", result.BookedCount, arguments[0])
@@ -143,8 +138,11 @@ a repetition. End the transaction with 'reprise tx terminate' if its client has 
 					return nil
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Released %s: booked %d replies and sent %d requests.\n", arguments[0], result.BookedCount, result.SentCount)
+				if result.UnconfirmedCount > 0 {
+					fmt.Fprintf(command.OutOrStdout(), "%d requests leave once their transactions are confirmed; see 'reprise restore confirm'.\n", result.UnconfirmedCount)
+				}
 				if len(result.Held) > 0 {
-					fmt.Fprintf(command.OutOrStdout(), "%d requests are in doubt, have a held ID or may have expired in the source; see 'reprise restore requests' and 'reprise restore resolve'.\n", len(result.Held))
+					fmt.Fprintf(command.OutOrStdout(), "%d requests are in doubt or have a held ID; see 'reprise restore requests' and 'reprise restore resolve'.\n", len(result.Held))
 				}
 				return nil
 			})
@@ -152,7 +150,6 @@ a repetition. End the transaction with 'reprise tx terminate' if its client has 
 	}
 	flags.registerFlags(command.Flags(), defaultReleaseTimeout)
 	command.Flags().StringVar(&listPath, "processed", "", "the `FILE` with the requests that the service has processed")
-	command.Flags().StringVar(&stopTimeText, "source-stopped-at", "now", "the `TIME` that 'reprise restore plan' has got")
 	command.Flags().BoolVar(&booksOnly, "book-only", false, "book the replies and report the orphans, but keep the hold and send nothing")
 	command.Flags().BoolVar(&isAlone, "alone", false, "do not wait for the other endpoints; this pays twice if the source has paid the same work through one of them")
 	command.MarkFlagsMutuallyExclusive("book-only", "alone")

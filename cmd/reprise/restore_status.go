@@ -30,6 +30,7 @@ type restoreStatusOutput struct {
 	Timers               string               `json:"timers"`
 	TimerLagSeconds      float64              `json:"timer_lag_seconds"`
 	OpenTransactionCount uint64               `json:"open_transaction_count"`
+	UnconfirmedCount     uint64               `json:"unconfirmed_count"`
 	HeldRequestCount     int                  `json:"held_request_count"`
 	InDoubtCount         int                  `json:"in_doubt_count"`
 	HeldIDCount          uint64               `json:"held_id_count"`
@@ -53,6 +54,7 @@ func newRestoreStatusOutput(statuses []*reprisev1.RestoreStatus, held []client.U
 			output.BackupTime = stopTime
 		}
 		output.OpenTransactionCount += status.OpenTransactionCount
+		output.UnconfirmedCount += status.GetUnconfirmedCount()
 		output.HeldIDCount = max(output.HeldIDCount, status.HeldIdCount)
 		output.TimerLagSeconds = max(output.TimerLagSeconds, (time.Duration(status.TimerLagMicros) * time.Microsecond).Seconds())
 		if status.ResumptionTimeMicros == 0 {
@@ -100,6 +102,7 @@ func printRestoreStatus(ctx context.Context, command *cobra.Command, cluster *cl
 		table.addRow("Timers:", timersRunning)
 	}
 	table.addRow("Open transactions:", status.OpenTransactionCount)
+	table.addRow("Unconfirmed:", status.UnconfirmedCount)
 	table.addRow("Held requests:", fmt.Sprintf("%d, of which %d are in doubt", status.HeldRequestCount, status.InDoubtCount))
 	table.addRow("Held IDs:", status.HeldIDCount)
 	for _, endpoint := range status.HeldEndpoints {
@@ -134,7 +137,9 @@ func newRestoreResumeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "resume", Short: "Start the timers of a restored cluster", Args: cobra.NoArgs,
 		Long: `Start the timers of a restored cluster, once the clients have repeated their writes. Each timer has at least half of
-the time that it had left at the backup. Held requests stay held; see 'reprise restore release'.`,
+the time that it had left at the backup. Held requests stay held, and unconfirmed transactions unconfirmed.
+
+Later starts need no confirmation, so a client must not repeat the start of a transaction that it has seen abort.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				if err := cluster.ResumeRestore(ctx); err != nil {

@@ -15,7 +15,6 @@ func addTransactionCommands(root *cobra.Command) {
 		newStartCommand(flags), newMessageCommand(flags, false), newMessageCommand(flags, true), newCancelCommand(flags),
 		newTerminateCommand(flags), newExtendCommand(flags), newRequestsCommand(flags), newResolveCommand(flags), newReadCommand(flags))
 	transactions.Aliases = []string{"transaction"}
-	root.AddCommand(newQuarantineCommand(flags))
 	root.AddCommand(transactions, newCommandGroup(flags, "counter", "Show reserved amounts, and export all counters at one timestamp",
 		newReservedCommand(flags), newCounterExportCommand(flags)))
 	root.AddCommand(newCommandGroup(flags, "map", "Export all maps at one timestamp", newMapExportCommand(flags)))

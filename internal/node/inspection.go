@@ -13,7 +13,6 @@ import (
 
 func (n *node) addInspectionRoutes(routes *server.Routes) {
 	routes.Handle(reprisev1connect.NewRequestServiceHandler(requestService{n}, routes.HandlerOptions))
-	routes.Handle(reprisev1connect.NewQuarantineServiceHandler(quarantineService{n}, routes.HandlerOptions))
 	routes.Handle(reprisev1connect.NewPlacementServiceHandler(placementService{n}, routes.HandlerOptions))
 	service := inspectionService{inspection.Coordinator{Router: routes.Router}}
 	groupService := groupInspectionService{n}

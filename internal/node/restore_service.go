@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/admin/confirmation"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
@@ -28,6 +30,33 @@ func (s restoreService) UpdateRestore(ctx context.Context, request *reprisev1.Up
 		return nil, err
 	}
 	return server.EncodeResult(callHandler(ctx, s.node, outcomeUnknown, replicaapi.UpdateRestore, request))
+}
+
+func (s restoreService) ConfirmTransactions(ctx context.Context, request *reprisev1.ConfirmTransactionsRequest) (*reprisev1.ConfirmTransactionsResponse, error) {
+	if err := cmp.Or(checkConfirmedIDs(request.Ids), server.CheckConfirmation(ctx, request)); err != nil {
+		return nil, server.EncodeError(err)
+	}
+	return server.EncodeResult(confirmation.Confirm(ctx, s.router, request))
+}
+
+func (s restoreService) ConfirmGroupTransactions(ctx context.Context, request *reprisev1.ConfirmTransactionsRequest) (*reprisev1.ConfirmTransactionsResponse, error) {
+	if err := checkConfirmedIDs(request.Ids); err != nil {
+		return nil, server.EncodeError(err)
+	}
+	return server.EncodeResult(callHandler(ctx, s.node, outcomeUnknown, replicaapi.ConfirmGroupTransactions, request))
+}
+
+func (s restoreService) ListUnconfirmedTransactions(
+	ctx context.Context, request *reprisev1.ListUnconfirmedTransactionsRequest,
+) (*reprisev1.ListUnconfirmedTransactionsResponse, error) {
+	return server.EncodeResult(callHandler(ctx, s.node, notLeader, replicaapi.ListUnconfirmedTransactions, request.Cursor))
+}
+
+func checkConfirmedIDs(ids []string) *reprisev1.Error {
+	if len(ids) > confirmation.MaxIDCount {
+		return validation.NewError("ids", "has %d items, the limit is %d", len(ids), confirmation.MaxIDCount)
+	}
+	return validation.CheckIDs(ids)
 }
 
 // checkRestoreCallSize bounds the log entry or the work on the state stage that one call causes.

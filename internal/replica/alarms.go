@@ -28,7 +28,6 @@ const (
 	alarmMemory
 	alarmHeld
 	alarmOverdue
-	alarmQuarantine
 	alarmArchive
 	alarmKindCount
 )
@@ -38,7 +37,7 @@ var AlarmKinds = [alarmKindCount]string{
 	"diverged", "dissent", "executor", "lost_state", "shard_map", "exclusion", "storage", "restore",
 	"configuration_differs", "paused", "endpoint_missing", "endpoint_failing", "signature", "unresolved_request",
 	"stalled", "memory",
-	"held", "overdue", "quarantine", "archive",
+	"held", "overdue", "archive",
 }
 
 const (

@@ -30,8 +30,6 @@ type leadership struct {
 	// electedTerm is the last term that this replica won, at electedTime.
 	electedTerm uint64
 	electedTime time.Duration
-	// releasingLeader is the Leader, if any, that has proposed an unapplied QuarantineRelease.
-	releasingLeader *leader.Leader
 }
 
 func newLeadership(

@@ -178,9 +178,6 @@ func (l *alarmList) addGroupAlarms(state *engine.State, serving *leader.Leader) 
 	if text := describeRestoreAlarm(state, serving.GetReport().HeldRequestCount); text != "" {
 		l.addAlarm(alarmRestore, text)
 	}
-	if count := state.GetQuarantinedCount(); count > 0 {
-		l.addAlarm(alarmQuarantine, fmt.Sprintf("%d transactions are quarantined; see 'reprise quarantine list'", count))
-	}
 	if count := state.GetOverdueTransactionCount(); count > 0 {
 		l.addAlarm(alarmOverdue, fmt.Sprintf("%d transactions are open after their deadlines, because a request with effects "+
 			"may have been processed; see 'reprise tx list --overdue'", count))

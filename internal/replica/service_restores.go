@@ -61,6 +61,9 @@ func describeRestoreAlarm(state *engine.State, heldRequestCount int) string {
 			return fmt.Sprintf("endpoint %q is held after a restore; see 'reprise restore release'", endpoint.Name)
 		}
 	}
+	if count, _ := state.GetConfirmationCounts(); count > 0 {
+		return fmt.Sprintf("%d transactions are unconfirmed after a restore; see 'reprise restore unconfirmed'", count)
+	}
 	if heldRequestCount > 0 {
 		return fmt.Sprintf("%d requests are held after a restore; see 'reprise restore requests'", heldRequestCount)
 	}

@@ -98,27 +98,15 @@ func waitForConfiguration(ctx context.Context, cluster Cluster) ([]*reprisev1.Re
 	return waitForGroups(ctx, cluster, (*reprisev1.RestoreStatus).GetHasConfiguration, "has no three nodes with the same endpoints and settings")
 }
 
-// Resume starts the timers, unless a held request is in doubt.
+// Resume starts the timers. A held request keeps suspending those of its own transaction.
 func Resume(ctx context.Context, cluster Cluster) error {
-	statuses, err := waitForConfiguration(ctx, cluster)
-	if err != nil {
+	if _, err := waitForConfiguration(ctx, cluster); err != nil {
 		return err
-	}
-	hasResumed := func(status *reprisev1.RestoreStatus) bool { return status.ResumptionTimeMicros != 0 }
-	if !hasResumed(statuses[0]) {
-		held, err := cluster.ListHeldRequests(ctx)
-		if err != nil {
-			return err
-		}
-		if inDoubt := slices.DeleteFunc(held, func(request *reprisev1.UnresolvedRequest) bool { return !request.IsInDoubt }); len(inDoubt) > 0 {
-			return reprisev1.NewError(rpc.FailedPrecondition, "%d requests are in doubt, among them that of transaction %q to endpoint %q; "+
-				"the source sent them before the backup, so release their endpoints or resolve them first",
-				len(inDoubt), inDoubt[0].TransactionId, inDoubt[0].Endpoint)
-		}
 	}
 	if err := cluster.ResumeTimers(ctx); err != nil {
 		return err
 	}
-	_, err = waitForGroups(ctx, cluster, hasResumed, "has not yet received the resumption from group 0")
+	hasResumed := func(status *reprisev1.RestoreStatus) bool { return status.ResumptionTimeMicros != 0 }
+	_, err := waitForGroups(ctx, cluster, hasResumed, "has not yet received the resumption from group 0")
 	return err
 }

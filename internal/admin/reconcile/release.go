@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +23,8 @@ const (
 type Result struct {
 	// BookedCount counts the held requests that have got a listed reply, and SentCount those that now leave.
 	BookedCount, SentCount int
+	// UnconfirmedCount counts the requests that leave once their transactions are confirmed.
+	UnconfirmedCount int
 	// Orphans are the processed requests that need AssignTo or Dismiss. If there is any, the endpoint stays held.
 	Orphans []ProcessedRequest
 	// WasReleased means that the hold had ended before the call, which therefore could not detect orphans.
@@ -31,7 +32,7 @@ type Result struct {
 	// AwaitedEndpoints is not empty if the endpoint stays held until these others are released too.
 	AwaitedEndpoints []string
 	// Held has the endpoint's requests that still wait. After a release, it covers all endpoints that are no longer held, and
-	// each request is in doubt, has a held ID or has expired.
+	// each request is in doubt or has a held ID.
 	Held []*reprisev1.UnresolvedRequest
 }
 
@@ -40,21 +41,20 @@ type release struct {
 	cluster                          Cluster
 	endpoint                         string
 	keepsHold, ignoresOtherEndpoints bool
-	sourceStopTime                   time.Time
 }
 
 // Release books the replies of the processed requests. Once it has found no orphan for any held endpoint, it ends their holds
-// and sends the other held requests. The present and later requests of a transaction that has expired by sourceStopTime are held.
+// and sends the other held requests. Those of an unconfirmed transaction leave at its confirmation.
 // The Result is valid also after an error.
-func Release(ctx context.Context, cluster Cluster, endpoint string, processed []ProcessedRequest, sourceStopTime time.Time) (Result, error) {
-	r := &release{cluster: cluster, endpoint: endpoint, sourceStopTime: sourceStopTime}
+func Release(ctx context.Context, cluster Cluster, endpoint string, processed []ProcessedRequest) (Result, error) {
+	r := &release{cluster: cluster, endpoint: endpoint}
 	err := r.runSteps(ctx, processed)
 	return r.Result, err
 }
 
 // ReleaseAlone is Release, except that it ends the hold of endpoint whatever the other endpoints have processed.
-func ReleaseAlone(ctx context.Context, cluster Cluster, endpoint string, processed []ProcessedRequest, sourceStopTime time.Time) (Result, error) {
-	r := &release{cluster: cluster, endpoint: endpoint, sourceStopTime: sourceStopTime, ignoresOtherEndpoints: true}
+func ReleaseAlone(ctx context.Context, cluster Cluster, endpoint string, processed []ProcessedRequest) (Result, error) {
+	r := &release{cluster: cluster, endpoint: endpoint, ignoresOtherEndpoints: true}
 	err := r.runSteps(ctx, processed)
 	return r.Result, err
 }
@@ -75,6 +75,10 @@ func (r *release) runSteps(ctx context.Context, processed []ProcessedRequest) er
 	statuses, err := waitForConfiguration(ctx, r.cluster)
 	if err != nil {
 		return err
+	}
+	// A bridge would send the requests that its own command holds because of their deadlines.
+	if statuses[0].UnconfirmedCount == nil {
+		return reprisev1.NewError(rpc.FailedPrecondition, "the cluster has format version 6; run 'reprise cluster upgrade' first, or release it with reprise-format6")
 	}
 	heldEndpoints := ListHeldEndpoints(statuses)
 	isHeld := slices.ContainsFunc(heldEndpoints, func(held *reprisev1.HeldEndpoint) bool { return held.Name == r.endpoint })
@@ -111,7 +115,7 @@ func (r *release) runSteps(ctx context.Context, processed []ProcessedRequest) er
 // endHolds releases r.endpoint together with the other reconciled ones. Until every endpoint is reconciled, any held request
 // may belong to a transaction that has taken another path in the source, and has paid through another endpoint.
 func (r *release) endHolds(ctx context.Context) error {
-	update := &reprisev1.UpdateRestoreRequest{ComparedEndpoint: r.endpoint, IsReconciled: true, SourceStopTimeMicros: r.sourceStopTime.UnixMicro()}
+	update := &reprisev1.UpdateRestoreRequest{ComparedEndpoint: r.endpoint, IsReconciled: true}
 	if !r.WasReleased {
 		if err := r.cluster.UpdateGroups(ctx, update); err != nil {
 			return err
@@ -127,7 +131,7 @@ func (r *release) endHolds(ctx context.Context) error {
 	for _, held := range heldEndpoints {
 		if held.Name == r.endpoint && !held.IsReconciled && len(heldEndpoints) > 1 && !r.ignoresOtherEndpoints {
 			return reprisev1.NewError(rpc.FailedPrecondition, "the cluster has not kept the release of %q; repeat it once no other command "+
-				"releases that endpoint. Before 'reprise cluster upgrade' has finished, pass --book-only until no endpoint has orphans, and then --alone", r.endpoint)
+				"releases that endpoint", r.endpoint)
 		}
 		if held.Name == r.endpoint || held.IsReconciled && !r.ignoresOtherEndpoints {
 			released = append(released, held.Name)
@@ -264,8 +268,7 @@ func (r *release) recordOrphans(ctx context.Context, orphans []*listedRequest) e
 	return nil
 }
 
-// sendRequests omits a request that is in doubt, because the service may have processed it before its list begins. It
-// also omits one whose deadline the source has reached without it, because a client may have replaced the aborted transaction.
+// sendRequests omits a request that is in doubt, because the service may have processed it before its list begins.
 func (r *release) sendRequests(ctx context.Context, heldEndpoints []string) error {
 	held, err := r.cluster.ListHeldRequests(ctx)
 	if err != nil {
@@ -274,14 +277,21 @@ func (r *release) sendRequests(ctx context.Context, heldEndpoints []string) erro
 	r.Held = slices.DeleteFunc(held, func(request *reprisev1.UnresolvedRequest) bool {
 		return slices.Contains(heldEndpoints, request.Endpoint)
 	})
-	var resolutions []*reprisev1.Resolution
+	var resolutions, deferred []*reprisev1.Resolution
 	r.Held = slices.DeleteFunc(r.Held, func(request *reprisev1.UnresolvedRequest) bool {
-		hasExpired := request.ExpiryTimeMicros != 0 && request.ExpiryTimeMicros <= r.sourceStopTime.UnixMicro()
-		if request.IsInDoubt || request.HasHeldId || hasExpired {
+		resolution := &reprisev1.Resolution{TransactionId: request.TransactionId, Key: request.Key, Attempt: request.Attempt, Action: "send"}
+		switch {
+		case request.IsInDoubt || request.HasHeldId:
 			return false
+		case request.IsUnconfirmed:
+			deferred = append(deferred, resolution)
+		default:
+			resolutions = append(resolutions, resolution)
 		}
-		resolutions = append(resolutions, &reprisev1.Resolution{TransactionId: request.TransactionId, Key: request.Key, Attempt: request.Attempt, Action: "send"})
 		return true
 	})
-	return r.resolveRequests(ctx, resolutions, &r.SentCount)
+	if err := r.resolveRequests(ctx, resolutions, &r.SentCount); err != nil {
+		return err
+	}
+	return r.resolveRequests(ctx, deferred, &r.UnconfirmedCount)
 }

@@ -36,7 +36,7 @@ type Line struct {
 	IsFromRestore bool              `json:"from_restore,omitempty"`
 	IsInDoubt     bool              `json:"in_doubt,omitempty"`
 	HasHeldID     bool              `json:"held_id,omitempty"`
-	ExpiryTime    time.Time         `json:"expiry_time,omitzero"`
+	IsUnconfirmed bool              `json:"unconfirmed,omitempty"`
 
 	// Number counts the lines of the file from 1.
 	Number int `json:"-"`
@@ -49,7 +49,7 @@ func NewLine(request client.UnresolvedRequest) Line {
 		Method: request.Method, Path: request.Path, Headers: request.Headers, Body: request.Body,
 		Operation: request.Operation, FirstSendTime: request.FirstSendTime.UTC(), IsHeld: request.IsHeld, Cause: request.Cause,
 		IsInFlight: request.IsInFlight, IsFromRestore: request.IsFromRestore, IsInDoubt: request.IsInDoubt, HasHeldID: request.HasHeldID,
-		ExpiryTime: request.ExpiryTime.UTC(),
+		IsUnconfirmed: request.IsUnconfirmed,
 	}
 }
 

@@ -113,6 +113,8 @@ func (s *ArchiveSource) selectCut() (err error) {
 		cut.LossCause, cut.HasAllRequests = fmt.Sprintf("the source has written to %s, of which this may be an outdated copy", cut.URL), false
 	case parseURL(cut.URL) != parseURL(s.plan.URL):
 		cut.LossCause, cut.HasAllRequests = fmt.Sprintf("the source has written to %s, and the given URL has another witness or none", cut.URL), false
+	case parseURL(cut.URL).MayRollBackUnnoticed():
+		cut.LossCause, cut.HasAllRequests = cmp.Or(cut.LossCause, "a directory can lose its latest files in the disaster, and the archive has no witness"), false
 	}
 	return nil
 }
@@ -249,7 +251,6 @@ func (s *ArchiveSource) GetSummary() Summary {
 	}
 	if cut.LossCause != "" {
 		stopTime := time.UnixMicro(max(s.plan.Target.StopTime, cut.LastUploadTime+archive.LeaseDuration.Microseconds()))
-		summary.StopTime = stopTime
 		summary.HeldEndpoints, summary.ListStartTime, summary.ListEndTime = s.plan.Endpoints, GetListStartTime(summary.CutTime), stopTime.Add(s.plan.MaxTimeout).UTC()
 	}
 	return summary

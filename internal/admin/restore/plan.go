@@ -34,8 +34,6 @@ type Plan struct {
 type Summary struct {
 	// CutTime precedes every write that the restore loses.
 	CutTime time.Time
-	// StopTime follows every abort in the source. It is set if the restore is lossy.
-	StopTime time.Time
 	// PredecessorID is set if the source has archived no cut, so the restore reads the cluster with this ID.
 	PredecessorID string
 	// LossCause is empty if the restore is exact.
@@ -66,7 +64,7 @@ func NewPlan(manifest *backup.Manifest, source *topology.Topology, stopTime time
 	endpoints, maxTimeout := listEndpointsWithEffects(source)
 	plan := &Plan{Topology: source.Clone(), Summary: Summary{
 		CutTime: manifest.StartTime.Truncate(time.Second), LossCause: "a backup cannot show what its source has sent", HeldEndpoints: endpoints,
-		ListStartTime: GetListStartTime(manifest.StartTime), ListEndTime: stopTime.Add(maxTimeout).UTC(), StopTime: stopTime,
+		ListStartTime: GetListStartTime(manifest.StartTime), ListEndTime: stopTime.Add(maxTimeout).UTC(),
 		MayInheritHolds: clusterid.GetOrigin(manifest.ClusterID) != manifest.ClusterID,
 	}}
 	plan.Topology.ClusterID = clusterid.NewRestored(manifest.ClusterID, manifest.ID) + "-" + strings.ToLower(rand.Text()[:labelLength])

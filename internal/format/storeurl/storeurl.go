@@ -26,6 +26,10 @@ type Archive struct {
 	Store, Witness Location
 }
 
+// MayRollBackUnnoticed reports whether the archive is a directory without a witness. Unlike S3, a file system does not promise to keep what it has
+// acknowledged: an NFS server may write asynchronously, and a mount may be replaced.
+func (a Archive) MayRollBackUnnoticed() bool { return a.Store.Bucket == "" && a.Witness == Location{} }
+
 // Location is a directory if Bucket is empty. Equal values name the same store.
 type Location struct {
 	// Path is absolute for a directory, and has no outer slashes for a bucket.

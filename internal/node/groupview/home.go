@@ -204,8 +204,8 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 	switch ending := home.Open.Ending; kind {
 	case reprisev1.WaitKind_WAIT_KIND_MIGRATION:
 		wait.Description = "a migration to a fixed deployment, because it is held"
-		if ending.GetIsQuarantined() {
-			wait.Description = "'reprise quarantine release' or 'reprise tx terminate', because it is quarantined"
+		if ending.GetAwaitsConfirmation() {
+			wait.Description = "'reprise restore confirm' or 'reprise tx terminate', because a restore holds its commit"
 		}
 	case reprisev1.WaitKind_WAIT_KIND_RELEASE:
 		wait.Description, wait.Groups, wait.TimeoutTimeMicros = "the release of its holds in "+programtext.FormatGroups(ending.Awaited), ending.Awaited, ending.ReleaseTimeoutTime

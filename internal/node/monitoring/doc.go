@@ -47,7 +47,6 @@
 //     Retry-After or a 202; With any other reply or a minute after the last failure, once no such fetch waits.
 //   - signature: A reply failed verification, and its fetch waits; When a change of keys has verified the waiting replies.
 //     Otherwise once none waits, after a minute or at a change of leader.
-//   - quarantine: Transactions are quarantined; When an operator has decided on each.
 //   - unresolved_request: A request with effects has no usable reply, and waits for an operator; When each is resolved, or
 //     its transaction has ended.
 //   - held: Transactions are held. reprise tx list --status held lists them; When each has migrated or ended.

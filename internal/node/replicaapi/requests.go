@@ -26,7 +26,7 @@ func ConvertUnresolvedPage(page engine.UnresolvedPage) *reprisev1.ListUnresolved
 			TransactionId: unresolved.TransactionID, Operation: pending.Id, Key: unresolved.IdempotencyKey, Attempt: unresolved.Attempt,
 			Endpoint: pending.Endpoint, Body: signing.FormatBody(chosen.Body), IsHeld: hold != nil, Cause: hold.GetDetail(),
 			IsInFlight: pending.Claimed, IsFromRestore: hold.GetIsFromRestore(), FirstSendTimeMicros: pending.Fetch.FirstSendTime,
-			IsInDoubt: unresolved.IsInDoubt, HasHeldId: unresolved.HasHeldID, ExpiryTimeMicros: unresolved.ExpiryTime,
+			IsInDoubt: unresolved.IsInDoubt, HasHeldId: unresolved.HasHeldID, IsUnconfirmed: unresolved.IsUnconfirmed,
 			Method: chosen.Method, Path: chosen.Path, Headers: chosen.Headers.ToMap(),
 		})
 	}

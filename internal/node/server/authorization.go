@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -48,6 +49,21 @@ func (c *caller) checkWrite(write *request.Write) *reprisev1.Error {
 	}
 	return c.newDenial("a message from sender %q to %s %q with key %s", payload.Abbreviate(write.Sender),
 		kind, payload.Abbreviate(write.Name), payload.Abbreviate(fmt.Sprintf("%q", key)))
+}
+
+// CheckConfirmation returns a denial unless the caller of the handler with the context ctx may cancel each of the transactions, or start it
+// with any program. Only an administrator may undo aborts.
+func CheckConfirmation(ctx context.Context, request *reprisev1.ConfirmTransactionsRequest) *reprisev1.Error {
+	c := getCaller(ctx)
+	if request.UndoesAborts && !c.scopes.AllowsAll(token.Administer) {
+		return c.newDenial("undoes_aborts, which requires the scope %s", token.Administer)
+	}
+	for _, id := range request.Ids {
+		if !c.scopes.AllowsCancellation(id) && !c.scopes.AllowsStart("", id) {
+			return c.newDenial("confirming transaction %q", payload.Abbreviate(id))
+		}
+	}
+	return nil
 }
 
 // checkLookup reserves audits for unlimited readers, because a record holds other keys' values and other senders' messages.

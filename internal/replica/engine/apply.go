@@ -69,6 +69,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 
 	// A scheduled start releases its reserved ID and deployment only after its transaction is open. Starts precede
 	// messages and cancellations, so that those find a transaction that starts in the same entry.
+	s.requireStartConfirmations(entry.Starts)
 	s.home.ApplyStarts(entry.Starts)
 	applyEach(s, entry.ResolvedScheduledStarts, s.children.RemoveScheduledStart)
 	applyEach(s, entry.StartChecks, s.participant.ApplyStartCheck)
@@ -78,6 +79,8 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyPrefetched(s, entry.Messages, s.channel.PrefetchMatches, s.channel.AcceptClientMessage)
 	s.home.ApplyCancellations(entry.Cancellations, entry.CancellationSubjects)
 	s.home.ApplyTerminations(entry.Terminations, entry.TerminationSubjects)
+	// Confirmations follow cancellations, so a request does not leave beside the cancellation of its transaction.
+	applyEach(s, entry.Confirmations, s.home.ApplyConfirmation)
 	s.receiveChunks(entry.Chunks)
 	s.runBacklog(int(entry.BacklogAllowance))
 	applyEach(s, entry.FetchResolutions, s.home.ApplyResolution)
@@ -99,10 +102,6 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.ReplayRequests, s.home.RequestReplay)
 	applyEach(s, entry.BarrierGroups, s.exchange.RequestBarrier)
 	applyEach(s, entry.MessageDeletions, s.channel.DeleteBufferedMessage)
-	if entry.QuarantineRelease != nil {
-		s.applyRelease(entry.QuarantineRelease)
-		s.shared.FinishCommand()
-	}
 
 	// Wake-ups precede timers, so that an accepted message reaches a waiter before its timeout. Both have allowances and
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,

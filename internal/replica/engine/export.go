@@ -32,6 +32,7 @@ func (s *State) exportShards(header *exportpb.Header, shards *keyspace.ShardSet,
 	}
 	s.channel.ExportSubscribers(e)
 	s.children.ExportScheduledStarts(e)
+	s.restoration.ExportConfirmations(e)
 	if shards == nil {
 		s.restoration.ExportRestoreItems(e)
 	}

@@ -165,7 +165,7 @@ func TestRestoreInProgressSurvivesExportAndImport(t *testing.T) {
 	state, random := c.states[0], rand.New(rand.NewPCG(1, 1))
 	state.MarkRestored(RestoreOptions{BackupID: "backup", BackupTime: c.time, OriginClusterID: "origin"})
 	state.shared.Root.Restoration.HeldEndpoints = []*enginepb.HeldEndpoint{{Name: "bank", BackupTime: 1, IsReconciled: true}}
-	state.shared.Root.Restoration.SourceStopTime = 2
+	state.restoration.Confirm("early", false)
 	for kind := range uint32(4) {
 		state.restoration.ImportRestoreItem(&exportpb.RestoreItem{Kind: kind, HighHash: random.Uint64(), LowHash: random.Uint64(), BodyHash: random.Uint64()})
 	}

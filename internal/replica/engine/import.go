@@ -17,6 +17,8 @@ import (
 // reserved amounts. It may queue messages to other groups, but must not end a transaction or accept a message, because it
 // writes no history. Such work gets a timer instead.
 
+const firstVersionWithConfirmations = 7
+
 // Import fills a new State, whose empty data store is attached, from the batches that readBatches passes to add. The
 // State is unusable after an error.
 func (s *State) Import(readBatches func(add func(*exportpb.Batch) error) error) (err error) {
@@ -28,6 +30,9 @@ func (s *State) Import(readBatches func(add func(*exportpb.Batch) error) error) 
 			return s.importHeader(header)
 		}
 		s.importRows(batch)
+		if header.FormatVersion < firstVersionWithConfirmations {
+			s.restoration.DeriveConfirmations(header, batch)
+		}
 		return nil
 	})
 	if err != nil {
@@ -97,10 +102,8 @@ func (s *State) importRows(batch *exportpb.Batch) {
 	applyEach(s, batch.Subscriptions, s.channel.ImportSubscription)
 	applyEach(s, batch.Subscribers, s.channel.ImportSubscriber)
 	applyEach(s, batch.ScheduledStarts, s.children.ImportScheduledStart)
-	if s.shared.Root.Restoration != nil && slices.ContainsFunc(batch.ScheduledStarts, (*exportpb.ScheduledStart).GetMayHaveRunInSource) {
-		s.restoration.HoldNewEndpoints(nil, s.shared.Root.Configuration) // As for an open transaction that the source of a restore may have run.
-	}
 	applyEach(s, batch.RestoreItems, s.restoration.ImportRestoreItem)
+	applyEach(s, batch.ConfirmationItems, s.restoration.ImportConfirmation)
 	s.endEntry()
 }
 

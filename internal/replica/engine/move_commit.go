@@ -64,6 +64,7 @@ func (s *State) adoptRows(commit *handover.Commit) {
 		applyEach(s, batch.Messages, s.channel.ImportMessage)
 		applyEach(s, batch.Subscribers, s.channel.ImportSubscriber)
 		applyEach(s, batch.ScheduledStarts, s.children.AdoptScheduledStart)
+		s.adoptConfirmations(batch)
 	}
 	for _, sum := range commit.PrecopiedAmounts {
 		s.accounts.GetAccount(sum.Address).Reserved += sum.Amount

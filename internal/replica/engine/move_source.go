@@ -165,6 +165,7 @@ func (s *State) removeShards(shards *keyspace.ShardSet, translate func(core.Refe
 		s.participant.RemoveShardHolds(p, shards, successor)
 	})
 	s.participant.RemoveShards(shards)
+	s.restoration.RemoveShards(shards.ListShards())
 	s.flushRows()
 	for _, address := range s.shared.Data.ListAddresses(shards) {
 		s.shared.Data.Put(address, nil)

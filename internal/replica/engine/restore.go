@@ -78,7 +78,6 @@ func (s *State) MarkRestored(options RestoreOptions) {
 		BackupId: options.BackupID, OriginClusterId: options.OriginClusterID, BackupTime: timerTime, TimerLead: timerLead, CutTime: cutTime,
 		HistorySequence: options.HistorySequence, Predecessors: s.restoration.ListRestorations(),
 		HeldEndpoints: s.shared.Root.Restoration.GetHeldEndpoints(), IsExact: options.IsExact,
-		SourceStopTime: s.shared.Root.Restoration.GetSourceStopTime(),
 	}
 	for _, endpoint := range s.shared.Root.Restoration.HeldEndpoints {
 		endpoint.IsReconciled = false // The source may have sent further requests.
@@ -101,6 +100,7 @@ func (s *State) MarkRestored(options RestoreOptions) {
 		return
 	}
 	s.home.HoldSourceRequests()
+	s.requireAllConfirmations()
 	s.restoration.RecordAnsweredKeys(options.AnsweredKeys)
 	s.restoration.RecordReplacedKeys(options.ambiguousKeys)
 }
@@ -116,19 +116,20 @@ func (s *State) AwaitsResumption() bool {
 type RestoreStatus struct {
 	Group int
 	// Restoration and Configuration may be nil.
-	Restoration                       *enginepb.Restoration
-	Configuration                     *enginepb.Configuration
-	OpenTransactionCount, HeldIDCount int
+	Restoration                                         *enginepb.Restoration
+	Configuration                                       *enginepb.Configuration
+	OpenTransactionCount, HeldIDCount, UnconfirmedCount int
 	// TimerLag is how far the timer clock is behind the log time.
 	TimerLag int64
 }
 
 // GetRestoreStatus describes the group at logTime.
 func (s *State) GetRestoreStatus(logTime int64) RestoreStatus {
+	unconfirmedCount, _ := s.restoration.GetConfirmationCounts()
 	return RestoreStatus{
 		Group: s.shared.Group, Restoration: proto.CloneOf(s.shared.Root.Restoration), Configuration: s.catalog.GetConfiguration(),
 		OpenTransactionCount: s.GetUsage().OpenTransactionCount, HeldIDCount: s.restoration.GetHeldIDCount(),
-		TimerLag: logTime - s.shared.ConvertLogTime(logTime),
+		UnconfirmedCount: unconfirmedCount, TimerLag: logTime - s.shared.ConvertLogTime(logTime),
 	}
 }
 
@@ -170,6 +171,7 @@ func (s *State) handleResume(message *exchange.Message) {
 // setResumptionTime converts every marked cutoff, before any later message can be compared with it.
 func (s *State) setResumptionTime(resumptionTime int64) {
 	s.shared.Root.Restoration.ResumptionTime = resumptionTime
+	s.restoration.DeleteObsoleteConfirmations()
 	s.timers.ConvertCutoffs(func(timer timers.Timer) {
 		switch timer.GetKind() {
 		case timers.Wait:

@@ -94,7 +94,7 @@ func New(group, groupCount int) *State {
 		Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Accounts: s.accounts, Holds: s.holds,
 	}, registry)
 	s.channel = channel.NewState(channel.Config{Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Holds: s.holds}, registry)
-	s.children = children.NewState(children.Config{Shared: shared, Catalog: s.catalog, Report: &s.result.StartReport}, registry)
+	s.children = children.NewState(children.Config{Shared: shared, Catalog: s.catalog, Report: &s.result.StartReport, OnIDReleased: s.forgetReleasedID}, registry)
 	s.participant = participant.NewState(participant.Config{
 		Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Accounts: s.accounts, Holds: s.holds,
 		Counter: s.counter, Lock: s.lock, Channel: s.channel, Children: s.children, Changes: &s.result.Changes,

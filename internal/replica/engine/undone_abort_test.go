@@ -26,7 +26,7 @@ func TestMoveKeepsTheReleaseOfAnAbortUntilTheNextRestore(t *testing.T) {
 			}
 			restoreGroups("first")
 			if test.isReleased {
-				c.next[0].QuarantineRelease = &enginepb.QuarantineRelease{TransactionId: id}
+				c.next[0].Confirmations = []*enginepb.Confirmation{{TransactionId: id, UndoesAbort: true}}
 				c.runUntilIdle()
 			}
 			if test.isRestoredAgain {
@@ -41,8 +41,9 @@ func TestMoveKeepsTheReleaseOfAnAbortUntilTheNextRestore(t *testing.T) {
 			c.sendOrder(keyspace.Channel, key, "sender")
 			c.runUntilIdle()
 			c.requireOutcome(id, test.expected)
-			if count := c.states[1].GetQuarantinedCount(); (count == 1) != (test.expected == "") {
-				t.Errorf("the target has %d quarantined transactions, and the outcome is %q", count, test.expected)
+			number, isOpen := c.states[1].FindTransactionNumber(id)
+			if isHeld := isOpen && c.states[1].FindTransaction(number).IsHeld(); isHeld != (test.expected == "") {
+				t.Errorf("IsHeld returns %t in the target, and the outcome is %q", isHeld, test.expected)
 			}
 		})
 	}

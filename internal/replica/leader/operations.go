@@ -80,10 +80,14 @@ func (l *Leader) ExtendDeadlines(changes []*enginepb.DeadlineChange, done func(i
 	}, done)
 }
 
-// EndQuarantine proposes release. done is as for ProposeEntry, and must precede the next call.
-func (l *Leader) EndQuarantine(release *enginepb.QuarantineRelease, done func(isApplied bool)) {
+// ConfirmTransactions proposes confirmations. done is as for ProposeEntry.
+func (l *Leader) ConfirmTransactions(confirmations []*enginepb.Confirmation, done func(isApplied bool)) {
 	callDispatcher(l, func(d *dispatcher, answer func(bool)) {
-		d.proposals.ReserveEntryWithCallback(release.SizeVT(), answer).QuarantineRelease = release
+		// One request bounds the work of an entry.
+		if len(d.proposals.GetOpenEntry().GetConfirmations()) > 0 {
+			d.proposals.SealEntry()
+		}
+		d.proposals.ReserveEntryWithCallback((&enginepb.Entry{Confirmations: confirmations}).SizeVT(), answer).Confirmations = confirmations
 	}, done)
 }
 

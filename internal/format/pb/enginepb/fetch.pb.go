@@ -410,8 +410,10 @@ type RequestHold struct {
 	IsFromRestore bool `protobuf:"varint,3,opt,name=is_from_restore,json=isFromRestore,proto3" json:"is_from_restore,omitempty"`
 	// With is_from_restore: how far the transaction's deadline was ahead of the timer clock when its requests became held.
 	DeadlineDelay int64 `protobuf:"varint,4,opt,name=deadline_delay,json=deadlineDelay,proto3" json:"deadline_delay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With is_from_restore: an operator has decided on a retry, which leaves once the transaction is confirmed.
+	AwaitsConfirmation bool `protobuf:"varint,5,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RequestHold) Reset() {
@@ -470,6 +472,13 @@ func (x *RequestHold) GetDeadlineDelay() int64 {
 		return x.DeadlineDelay
 	}
 	return 0
+}
+
+func (x *RequestHold) GetAwaitsConfirmation() bool {
+	if x != nil {
+		return x.AwaitsConfirmation
+	}
+	return false
 }
 
 // FetchResolution is an operator's answer to a pending fetch.
@@ -628,13 +637,14 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\x10unverified_reply\x18\x03 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
 	"\n" +
 	"retry_time\x18\x04 \x01(\x03R\tretryTime\x12(\n" +
-	"\x10may_be_processed\x18\x06 \x01(\bR\x0emayBeProcessedJ\x04\b\x05\x10\x06\"\x95\x01\n" +
+	"\x10may_be_processed\x18\x06 \x01(\bR\x0emayBeProcessedJ\x04\b\x05\x10\x06\"\xc6\x01\n" +
 	"\vRequestHold\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12&\n" +
 	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\x12%\n" +
-	"\x0edeadline_delay\x18\x04 \x01(\x03R\rdeadlineDelay\"\xbe\x02\n" +
+	"\x0edeadline_delay\x18\x04 \x01(\x03R\rdeadlineDelay\x12/\n" +
+	"\x13awaits_confirmation\x18\x05 \x01(\bR\x12awaitsConfirmation\"\xbe\x02\n" +
 	"\x0fFetchResolution\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12;\n" +

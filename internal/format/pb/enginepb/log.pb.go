@@ -232,11 +232,11 @@ func (GroupMessageKind) EnumDescriptor() ([]byte, []int) {
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A replica refuses an entry unless both are those of its executable.
-	FormatVersion     uint32             `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	SchemaFingerprint uint32             `protobuf:"fixed32,200,opt,name=schema_fingerprint,json=schemaFingerprint,proto3" json:"schema_fingerprint,omitempty"`
-	QuarantineRelease *QuarantineRelease `protobuf:"bytes,201,opt,name=quarantine_release,json=quarantineRelease,proto3" json:"quarantine_release,omitempty"`
-	PhaseChange       *PhaseChange       `protobuf:"bytes,202,opt,name=phase_change,json=phaseChange,proto3" json:"phase_change,omitempty"`
-	Time              int64              `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	FormatVersion     uint32          `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	SchemaFingerprint uint32          `protobuf:"fixed32,200,opt,name=schema_fingerprint,json=schemaFingerprint,proto3" json:"schema_fingerprint,omitempty"`
+	Confirmations     []*Confirmation `protobuf:"bytes,201,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	PhaseChange       *PhaseChange    `protobuf:"bytes,202,opt,name=phase_change,json=phaseChange,proto3" json:"phase_change,omitempty"`
+	Time              int64           `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	// Set if time may lag: the latest that the true time can be. The deadlines, timeouts and TTLs that the entry
 	// sets count from it.
 	LatestTime int64 `protobuf:"varint,40,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
@@ -351,9 +351,9 @@ func (x *Entry) GetSchemaFingerprint() uint32 {
 	return 0
 }
 
-func (x *Entry) GetQuarantineRelease() *QuarantineRelease {
+func (x *Entry) GetConfirmations() []*Confirmation {
 	if x != nil {
-		return x.QuarantineRelease
+		return x.Confirmations
 	}
 	return nil
 }
@@ -2507,11 +2507,11 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x8c\x15\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xfe\x14\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
-	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
-	"\x12quarantine_release\x18\xc9\x01 \x01(\v2$.reprise.engine.v1.QuarantineReleaseR\x11quarantineRelease\x12B\n" +
+	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12F\n" +
+	"\rconfirmations\x18\xc9\x01 \x03(\v2\x1f.reprise.engine.v1.ConfirmationR\rconfirmations\x12B\n" +
 	"\fphase_change\x18\xca\x01 \x01(\v2\x1e.reprise.engine.v1.PhaseChangeR\vphaseChange\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vlatest_time\x18( \x01(\x03R\n" +
@@ -2810,7 +2810,7 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*FetchClaim)(nil),               // 22: reprise.engine.v1.FetchClaim
 	(*Step)(nil),                     // 23: reprise.engine.v1.Step
 	(*Decision)(nil),                 // 24: reprise.engine.v1.Decision
-	(*QuarantineRelease)(nil),        // 25: reprise.engine.v1.QuarantineRelease
+	(*Confirmation)(nil),             // 25: reprise.engine.v1.Confirmation
 	(*PhaseChange)(nil),              // 26: reprise.engine.v1.PhaseChange
 	(*FetchResolution)(nil),          // 27: reprise.engine.v1.FetchResolution
 	(*RestoreUpdate)(nil),            // 28: reprise.engine.v1.RestoreUpdate
@@ -2831,7 +2831,7 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*programpb.SelectCase)(nil),     // 43: reprise.program.v1.SelectCase
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	25, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
+	25, // 0: reprise.engine.v1.Entry.confirmations:type_name -> reprise.engine.v1.Confirmation
 	26, // 1: reprise.engine.v1.Entry.phase_change:type_name -> reprise.engine.v1.PhaseChange
 	5,  // 2: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
 	8,  // 3: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
@@ -2896,7 +2896,6 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_placement_proto_init()
 	file_reprise_engine_v1_restore_proto_init()
 	file_reprise_engine_v1_start_proto_init()
-	file_reprise_engine_v1_quarantine_proto_init()
 	file_reprise_engine_v1_upgrade_proto_init()
 	file_reprise_engine_v1_log_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}

@@ -65,17 +65,19 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
-	if m.QuarantineRelease != nil {
-		size, err := m.QuarantineRelease.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Confirmations) > 0 {
+		for iNdEx := len(m.Confirmations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Confirmations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0xca
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xca
 	}
 	if m.SchemaFingerprint != 0 {
 		i -= 4
@@ -2411,6 +2413,10 @@ func (m *Entry) ResetVT() {
 			mm.Reset()
 		}
 		f28 := m.GroupLimits[:0]
+		for _, mm := range m.Confirmations {
+			mm.Reset()
+		}
+		f29 := m.Confirmations[:0]
 		m.Reset()
 		m.DeploymentChanges = f0
 		m.Acknowledgments = f1
@@ -2441,6 +2447,7 @@ func (m *Entry) ResetVT() {
 		m.DeadlockVictims = f26
 		m.HandoverUpdates = f27
 		m.GroupLimits = f28
+		m.Confirmations = f29
 	}
 }
 func (m *Entry) ReturnToVTPool() {
@@ -2697,9 +2704,11 @@ func (m *Entry) SizeVT() (n int) {
 	if m.SchemaFingerprint != 0 {
 		n += 6
 	}
-	if m.QuarantineRelease != nil {
-		l = m.QuarantineRelease.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Confirmations) > 0 {
+		for _, e := range m.Confirmations {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.PhaseChange != nil {
 		l = m.PhaseChange.SizeVT()
@@ -5169,7 +5178,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 4
 		case 201:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuarantineRelease", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmations", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5196,10 +5205,15 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.QuarantineRelease == nil {
-				m.QuarantineRelease = &QuarantineRelease{}
+			if len(m.Confirmations) == cap(m.Confirmations) {
+				m.Confirmations = append(m.Confirmations, &Confirmation{})
+			} else {
+				m.Confirmations = m.Confirmations[:len(m.Confirmations)+1]
+				if m.Confirmations[len(m.Confirmations)-1] == nil {
+					m.Confirmations[len(m.Confirmations)-1] = &Confirmation{}
+				}
 			}
-			if err := m.QuarantineRelease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Confirmations[len(m.Confirmations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -11119,7 +11133,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 4
 		case 201:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuarantineRelease", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmations", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -11146,10 +11160,15 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.QuarantineRelease == nil {
-				m.QuarantineRelease = &QuarantineRelease{}
+			if len(m.Confirmations) == cap(m.Confirmations) {
+				m.Confirmations = append(m.Confirmations, &Confirmation{})
+			} else {
+				m.Confirmations = m.Confirmations[:len(m.Confirmations)+1]
+				if m.Confirmations[len(m.Confirmations)-1] == nil {
+					m.Confirmations[len(m.Confirmations)-1] = &Confirmation{}
+				}
 			}
-			if err := m.QuarantineRelease.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Confirmations[len(m.Confirmations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

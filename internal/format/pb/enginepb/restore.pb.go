@@ -36,18 +36,16 @@ type Restoration struct {
 	ResumptionTime int64 `protobuf:"varint,10,opt,name=resumption_time,json=resumptionTime,proto3" json:"resumption_time,omitempty"`
 	// Root.history_sequence in the backup.
 	HistorySequence uint64 `protobuf:"varint,7,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
-	// The restorations of the source cluster, oldest first, with only the fields above, is_exact and source_stop_time.
+	// The restorations of the source cluster, oldest first, with only the fields above and is_exact.
 	Predecessors []*Restoration `protobuf:"bytes,11,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	// Ordered by name.
 	HeldEndpoints []*HeldEndpoint `protobuf:"bytes,21,rep,name=held_endpoints,json=heldEndpoints,proto3" json:"held_endpoints,omitempty"`
 	// The cluster ID from which idempotency keys derive.
 	OriginClusterId string `protobuf:"bytes,22,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"`
 	// An archive has proven that the source has sent no request which the cut lacks.
-	IsExact bool `protobuf:"varint,23,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
-	// The highest RestoreUpdate.source_stop_time of this and earlier restores, or zero.
-	SourceStopTime int64 `protobuf:"varint,24,opt,name=source_stop_time,json=sourceStopTime,proto3" json:"source_stop_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsExact       bool `protobuf:"varint,23,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -150,13 +148,6 @@ func (x *Restoration) GetIsExact() bool {
 	return false
 }
 
-func (x *Restoration) GetSourceStopTime() int64 {
-	if x != nil {
-		return x.SourceStopTime
-	}
-	return 0
-}
-
 // HeldEndpoint is an endpoint to which the source cluster may have sent requests that this cluster does not know.
 type HeldEndpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -228,7 +219,6 @@ type RestoreUpdate struct {
 	ReleasedEndpoint   string                 `protobuf:"bytes,3,opt,name=released_endpoint,json=releasedEndpoint,proto3" json:"released_endpoint,omitempty"`
 	EndsReconciliation bool                   `protobuf:"varint,4,opt,name=ends_reconciliation,json=endsReconciliation,proto3" json:"ends_reconciliation,omitempty"`
 	ResumesTimers      bool                   `protobuf:"varint,5,opt,name=resumes_timers,json=resumesTimers,proto3" json:"resumes_timers,omitempty"`
-	SourceStopTime     int64                  `protobuf:"varint,6,opt,name=source_stop_time,json=sourceStopTime,proto3" json:"source_stop_time,omitempty"`
 	ComparedEndpoint   string                 `protobuf:"bytes,7,opt,name=compared_endpoint,json=comparedEndpoint,proto3" json:"compared_endpoint,omitempty"`
 	IsReconciled       bool                   `protobuf:"varint,8,opt,name=is_reconciled,json=isReconciled,proto3" json:"is_reconciled,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -300,13 +290,6 @@ func (x *RestoreUpdate) GetResumesTimers() bool {
 	return false
 }
 
-func (x *RestoreUpdate) GetSourceStopTime() int64 {
-	if x != nil {
-		return x.SourceStopTime
-	}
-	return 0
-}
-
 func (x *RestoreUpdate) GetComparedEndpoint() string {
 	if x != nil {
 		return x.ComparedEndpoint
@@ -374,11 +357,64 @@ func (x *SourceRequest) GetBodyHash() uint64 {
 	return 0
 }
 
+// Confirmation is described at reprise.v1.ConfirmTransactionsRequest.
+type Confirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	UndoesAbort   bool                   `protobuf:"varint,2,opt,name=undoes_abort,json=undoesAbort,proto3" json:"undoes_abort,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmation) Reset() {
+	*x = Confirmation{}
+	mi := &file_reprise_engine_v1_restore_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation) ProtoMessage() {}
+
+func (x *Confirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_restore_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
+func (*Confirmation) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_restore_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Confirmation) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *Confirmation) GetUndoesAbort() bool {
+	if x != nil {
+		return x.UndoesAbort
+	}
+	return false
+}
+
 var File_reprise_engine_v1_restore_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x1freprise/engine/v1/restore.proto\x12\x11reprise.engine.v1\"\xd6\x03\n" +
+	"\x1freprise/engine/v1/restore.proto\x12\x11reprise.engine.v1\"\xac\x03\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -392,25 +428,26 @@ const file_reprise_engine_v1_restore_proto_rawDesc = "" +
 	"\fpredecessors\x18\v \x03(\v2\x1e.reprise.engine.v1.RestorationR\fpredecessors\x12F\n" +
 	"\x0eheld_endpoints\x18\x15 \x03(\v2\x1f.reprise.engine.v1.HeldEndpointR\rheldEndpoints\x12*\n" +
 	"\x11origin_cluster_id\x18\x16 \x01(\tR\x0foriginClusterId\x12\x19\n" +
-	"\bis_exact\x18\x17 \x01(\bR\aisExact\x12(\n" +
-	"\x10source_stop_time\x18\x18 \x01(\x03R\x0esourceStopTime\"h\n" +
+	"\bis_exact\x18\x17 \x01(\bR\aisExact\"h\n" +
 	"\fHeldEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
 	"backupTime\x12#\n" +
-	"\ris_reconciled\x18\x03 \x01(\bR\fisReconciled\"\xe7\x02\n" +
+	"\ris_reconciled\x18\x03 \x01(\bR\fisReconciled\"\xbd\x02\n" +
 	"\rRestoreUpdate\x12:\n" +
 	"\aorphans\x18\x01 \x03(\v2 .reprise.engine.v1.SourceRequestR\aorphans\x12\x19\n" +
 	"\bheld_ids\x18\x02 \x03(\tR\aheldIds\x12+\n" +
 	"\x11released_endpoint\x18\x03 \x01(\tR\x10releasedEndpoint\x12/\n" +
 	"\x13ends_reconciliation\x18\x04 \x01(\bR\x12endsReconciliation\x12%\n" +
-	"\x0eresumes_timers\x18\x05 \x01(\bR\rresumesTimers\x12(\n" +
-	"\x10source_stop_time\x18\x06 \x01(\x03R\x0esourceStopTime\x12+\n" +
+	"\x0eresumes_timers\x18\x05 \x01(\bR\rresumesTimers\x12+\n" +
 	"\x11compared_endpoint\x18\a \x01(\tR\x10comparedEndpoint\x12#\n" +
 	"\ris_reconciled\x18\b \x01(\bR\fisReconciled\"U\n" +
 	"\rSourceRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
-	"\tbody_hash\x18\x02 \x01(\x06R\bbodyHashB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\tbody_hash\x18\x02 \x01(\x06R\bbodyHash\"X\n" +
+	"\fConfirmation\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12!\n" +
+	"\fundoes_abort\x18\x02 \x01(\bR\vundoesAbortB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_restore_proto_rawDescOnce sync.Once
@@ -424,12 +461,13 @@ func file_reprise_engine_v1_restore_proto_rawDescGZIP() []byte {
 	return file_reprise_engine_v1_restore_proto_rawDescData
 }
 
-var file_reprise_engine_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_reprise_engine_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_reprise_engine_v1_restore_proto_goTypes = []any{
 	(*Restoration)(nil),   // 0: reprise.engine.v1.Restoration
 	(*HeldEndpoint)(nil),  // 1: reprise.engine.v1.HeldEndpoint
 	(*RestoreUpdate)(nil), // 2: reprise.engine.v1.RestoreUpdate
 	(*SourceRequest)(nil), // 3: reprise.engine.v1.SourceRequest
+	(*Confirmation)(nil),  // 4: reprise.engine.v1.Confirmation
 }
 var file_reprise_engine_v1_restore_proto_depIdxs = []int32{
 	0, // 0: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
@@ -453,7 +491,7 @@ func file_reprise_engine_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_restore_proto_rawDesc), len(file_reprise_engine_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

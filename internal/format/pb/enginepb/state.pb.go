@@ -1262,10 +1262,8 @@ type DeadlineExtension struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Sequence         uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PreviousDeadline int64                  `protobuf:"varint,2,opt,name=previous_deadline,json=previousDeadline,proto3" json:"previous_deadline,omitempty"`
-	// A restored group has replaced previous_deadline, which its source may have reached.
-	WasOverdueAfterRestore bool `protobuf:"varint,3,opt,name=was_overdue_after_restore,json=wasOverdueAfterRestore,proto3" json:"was_overdue_after_restore,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeadlineExtension) Reset() {
@@ -1310,13 +1308,6 @@ func (x *DeadlineExtension) GetPreviousDeadline() int64 {
 		return x.PreviousDeadline
 	}
 	return 0
-}
-
-func (x *DeadlineExtension) GetWasOverdueAfterRestore() bool {
-	if x != nil {
-		return x.WasOverdueAfterRestore
-	}
-	return false
 }
 
 type StoppedTimer struct {
@@ -1420,10 +1411,10 @@ type Ending struct {
 	// The highest commit timestamp that they expect, once none is awaited.
 	WriteLeaseEnd          int64  `protobuf:"varint,34,opt,name=write_lease_end,json=writeLeaseEnd,proto3" json:"write_lease_end,omitempty"`
 	WriteLeaseRenewalCount uint32 `protobuf:"varint,35,opt,name=write_lease_renewal_count,json=writeLeaseRenewalCount,proto3" json:"write_lease_renewal_count,omitempty"`
-	// The transaction is held until an operator releases it.
-	IsQuarantined bool `protobuf:"varint,200,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In PHASE_HELD, the transaction is held until it may commit after a restore. In PHASE_FINISHED, its prepares precede a lossy restore.
+	AwaitsConfirmation bool `protobuf:"varint,200,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
@@ -1603,9 +1594,9 @@ func (x *Ending) GetWriteLeaseRenewalCount() uint32 {
 	return 0
 }
 
-func (x *Ending) GetIsQuarantined() bool {
+func (x *Ending) GetAwaitsConfirmation() bool {
 	if x != nil {
-		return x.IsQuarantined
+		return x.AwaitsConfirmation
 	}
 	return false
 }
@@ -2566,15 +2557,14 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14unconfirmed_receipts\x18Z \x03(\v2%.reprise.engine.v1.UnconfirmedReceiptR\x13unconfirmedReceipts\"H\n" +
 	"\x12UnconfirmedReceipt\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\rR\x05owner\"\x97\x01\n" +
+	"\x05owner\x18\x02 \x01(\rR\x05owner\"\\\n" +
 	"\x11DeadlineExtension\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
-	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\x129\n" +
-	"\x19was_overdue_after_restore\x18\x03 \x01(\bR\x16wasOverdueAfterRestore\"v\n" +
+	"\x11previous_deadline\x18\x02 \x01(\x03R\x10previousDeadline\"v\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\x86\a\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\x90\a\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2602,8 +2592,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\rrenewal_count\x18  \x01(\rR\frenewalCount\x122\n" +
 	"\x15unlocked_write_owners\x18! \x03(\rR\x13unlockedWriteOwners\x12&\n" +
 	"\x0fwrite_lease_end\x18\" \x01(\x03R\rwriteLeaseEnd\x129\n" +
-	"\x19write_lease_renewal_count\x18# \x01(\rR\x16writeLeaseRenewalCount\x12&\n" +
-	"\x0eis_quarantined\x18\xc8\x01 \x01(\bR\risQuarantined\"\xf1\x03\n" +
+	"\x19write_lease_renewal_count\x18# \x01(\rR\x16writeLeaseRenewalCount\x120\n" +
+	"\x13awaits_confirmation\x18\xc8\x01 \x01(\bR\x12awaitsConfirmation\"\xf1\x03\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +

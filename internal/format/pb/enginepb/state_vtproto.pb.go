@@ -1225,16 +1225,6 @@ func (m *DeadlineExtension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WasOverdueAfterRestore {
-		i--
-		if m.WasOverdueAfterRestore {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.PreviousDeadline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousDeadline))
 		i--
@@ -1333,9 +1323,9 @@ func (m *Ending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.IsQuarantined {
+	if m.AwaitsConfirmation {
 		i--
-		if m.IsQuarantined {
+		if m.AwaitsConfirmation {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2911,9 +2901,6 @@ func (m *DeadlineExtension) SizeVT() (n int) {
 	if m.PreviousDeadline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousDeadline))
 	}
-	if m.WasOverdueAfterRestore {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3028,7 +3015,7 @@ func (m *Ending) SizeVT() (n int) {
 	if m.WriteLeaseRenewalCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteLeaseRenewalCount))
 	}
-	if m.IsQuarantined {
+	if m.AwaitsConfirmation {
 		n += 3
 	}
 	if m.AbortNumber != 0 {
@@ -6530,26 +6517,6 @@ func (m *DeadlineExtension) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasOverdueAfterRestore", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WasOverdueAfterRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7455,7 +7422,7 @@ func (m *Ending) UnmarshalVT(dAtA []byte) error {
 			}
 		case 200:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsQuarantined", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsConfirmation", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7472,7 +7439,7 @@ func (m *Ending) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsQuarantined = bool(v != 0)
+			m.AwaitsConfirmation = bool(v != 0)
 		case 300:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbortNumber", wireType)
@@ -12499,26 +12466,6 @@ func (m *DeadlineExtension) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasOverdueAfterRestore", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WasOverdueAfterRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13422,7 +13369,7 @@ func (m *Ending) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 200:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsQuarantined", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsConfirmation", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -13439,7 +13386,7 @@ func (m *Ending) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsQuarantined = bool(v != 0)
+			m.AwaitsConfirmation = bool(v != 0)
 		case 300:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbortNumber", wireType)

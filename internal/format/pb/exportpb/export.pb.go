@@ -48,10 +48,11 @@ type Batch struct {
 	Subscribers     []*Subscriber          `protobuf:"bytes,8,rep,name=subscribers,proto3" json:"subscribers,omitempty"`
 	ScheduledStarts []*ScheduledStart      `protobuf:"bytes,9,rep,name=scheduled_starts,json=scheduledStarts,proto3" json:"scheduled_starts,omitempty"`
 	// Only from a backup: the encoded blocks that follow its history, up to Header.history_sequence.
-	HistoryBlocks [][]byte       `protobuf:"bytes,10,rep,name=history_blocks,json=historyBlocks,proto3" json:"history_blocks,omitempty"`
-	RestoreItems  []*RestoreItem `protobuf:"bytes,100,rep,name=restore_items,json=restoreItems,proto3" json:"restore_items,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryBlocks     [][]byte            `protobuf:"bytes,10,rep,name=history_blocks,json=historyBlocks,proto3" json:"history_blocks,omitempty"`
+	RestoreItems      []*RestoreItem      `protobuf:"bytes,100,rep,name=restore_items,json=restoreItems,proto3" json:"restore_items,omitempty"`
+	ConfirmationItems []*ConfirmationItem `protobuf:"bytes,300,rep,name=confirmation_items,json=confirmationItems,proto3" json:"confirmation_items,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -150,6 +151,13 @@ func (x *Batch) GetHistoryBlocks() [][]byte {
 func (x *Batch) GetRestoreItems() []*RestoreItem {
 	if x != nil {
 		return x.RestoreItems
+	}
+	return nil
+}
+
+func (x *Batch) GetConfirmationItems() []*ConfirmationItem {
+	if x != nil {
+		return x.ConfirmationItems
 	}
 	return nil
 }
@@ -1034,21 +1042,13 @@ type Restoration struct {
 	BackupTime int64                  `protobuf:"varint,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
 	// Header.history_sequence in the backup.
 	HistorySequence uint64 `protobuf:"varint,3,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
-	// No step runs and no request is sent.
-	IsPaused bool `protobuf:"varint,4,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
-	// Deadlines, timeouts and TTLs are compared with backup_time.
-	HoldsTimers bool `protobuf:"varint,5,opt,name=holds_timers,json=holdsTimers,proto3" json:"holds_timers,omitempty"`
-	// When holds_timers was cleared, or zero.
-	ResumptionTime int64 `protobuf:"varint,6,opt,name=resumption_time,json=resumptionTime,proto3" json:"resumption_time,omitempty"`
-	// The operator has permitted requests to endpoints that are not idempotent, although the source may have sent them.
-	RepeatsRequests bool `protobuf:"varint,7,opt,name=repeats_requests,json=repeatsRequests,proto3" json:"repeats_requests,omitempty"`
-	// Until this time, may_have_run_in_source passes from a transaction to those that it starts.
-	InheritanceEndTime int64 `protobuf:"varint,8,opt,name=inheritance_end_time,json=inheritanceEndTime,proto3" json:"inheritance_end_time,omitempty"`
-	// Set exactly in the rows of format version 5, whose timer clock starts at resumption_time. They lack fields 4, 5, 7 and 8.
-	OriginClusterId *string         `protobuf:"bytes,100,opt,name=origin_cluster_id,json=originClusterId,proto3,oneof" json:"origin_cluster_id,omitempty"`
+	// When the timer clock starts, or zero before the resumption.
+	ResumptionTime  int64           `protobuf:"varint,6,opt,name=resumption_time,json=resumptionTime,proto3" json:"resumption_time,omitempty"`
+	OriginClusterId string          `protobuf:"bytes,100,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"`
 	HeldEndpoints   []*HeldEndpoint `protobuf:"bytes,101,rep,name=held_endpoints,json=heldEndpoints,proto3" json:"held_endpoints,omitempty"`
 	IsExact         bool            `protobuf:"varint,40,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
-	SourceStopTime  int64           `protobuf:"varint,102,opt,name=source_stop_time,json=sourceStopTime,proto3" json:"source_stop_time,omitempty"`
+	// Only in format version 6: the latest time until which a release has declared the source to have run, or zero.
+	SourceStopTime int64 `protobuf:"varint,102,opt,name=source_stop_time,json=sourceStopTime,proto3" json:"source_stop_time,omitempty"`
 	// Zero stands for backup_time.
 	CutTime       int64 `protobuf:"varint,103,opt,name=cut_time,json=cutTime,proto3" json:"cut_time,omitempty"`
 	TimerLead     int64 `protobuf:"varint,104,opt,name=timer_lead,json=timerLead,proto3" json:"timer_lead,omitempty"`
@@ -1107,20 +1107,6 @@ func (x *Restoration) GetHistorySequence() uint64 {
 	return 0
 }
 
-func (x *Restoration) GetIsPaused() bool {
-	if x != nil {
-		return x.IsPaused
-	}
-	return false
-}
-
-func (x *Restoration) GetHoldsTimers() bool {
-	if x != nil {
-		return x.HoldsTimers
-	}
-	return false
-}
-
 func (x *Restoration) GetResumptionTime() int64 {
 	if x != nil {
 		return x.ResumptionTime
@@ -1128,23 +1114,9 @@ func (x *Restoration) GetResumptionTime() int64 {
 	return 0
 }
 
-func (x *Restoration) GetRepeatsRequests() bool {
-	if x != nil {
-		return x.RepeatsRequests
-	}
-	return false
-}
-
-func (x *Restoration) GetInheritanceEndTime() int64 {
-	if x != nil {
-		return x.InheritanceEndTime
-	}
-	return 0
-}
-
 func (x *Restoration) GetOriginClusterId() string {
-	if x != nil && x.OriginClusterId != nil {
-		return *x.OriginClusterId
+	if x != nil {
+		return x.OriginClusterId
 	}
 	return ""
 }
@@ -1553,10 +1525,8 @@ type Transaction struct {
 	// The program has panicked with panic_diagnostic, and waits for a migration.
 	IsHeldAfterPanic bool   `protobuf:"varint,22,opt,name=is_held_after_panic,json=isHeldAfterPanic,proto3" json:"is_held_after_panic,omitempty"`
 	PanicDiagnostic  string `protobuf:"bytes,23,opt,name=panic_diagnostic,json=panicDiagnostic,proto3" json:"panic_diagnostic,omitempty"`
-	// reprise.engine.v1.Ending.is_quarantined. The bridge exports no such transaction.
-	MayHaveReadDamagedKey bool `protobuf:"varint,24,opt,name=may_have_read_damaged_key,json=mayHaveReadDamagedKey,proto3" json:"may_have_read_damaged_key,omitempty"`
-	// The source cluster of the latest restore may have run it.
-	MayHaveRunInSource bool `protobuf:"varint,25,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
+	// The bridge exports no such transaction.
+	AwaitsConfirmation bool `protobuf:"varint,24,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
 	// The timers of the SELECT operations that were answered since the last step, which may reject their messages.
 	StoppedTimers []*StoppedTimer `protobuf:"bytes,26,rep,name=stopped_timers,json=stoppedTimers,proto3" json:"stopped_timers,omitempty"`
 	// The operations whose messages the present deployment has rejected.
@@ -1577,7 +1547,7 @@ type Transaction struct {
 	RetentionStartTime   int64    `protobuf:"varint,122,opt,name=retention_start_time,json=retentionStartTime,proto3" json:"retention_start_time,omitempty"`
 	RetentionEndTime     int64    `protobuf:"varint,123,opt,name=retention_end_time,json=retentionEndTime,proto3" json:"retention_end_time,omitempty"`
 	AncestorStartTime    int64    `protobuf:"varint,124,opt,name=ancestor_start_time,json=ancestorStartTime,proto3" json:"ancestor_start_time,omitempty"`
-	// The earliest of its replaced deadlines that the source of a restore may have reached, or zero.
+	// Only in format version 6: the earliest of its replaced deadlines that the source of a restore may have reached, or zero.
 	EarliestDeadline      int64                   `protobuf:"varint,125,opt,name=earliest_deadline,json=earliestDeadline,proto3" json:"earliest_deadline,omitempty"`
 	UnconsumedAnswerCount uint32                  `protobuf:"varint,126,opt,name=unconsumed_answer_count,json=unconsumedAnswerCount,proto3" json:"unconsumed_answer_count,omitempty"`
 	TopicCursors          []*programpb.SelectCase `protobuf:"bytes,105,rep,name=topic_cursors,json=topicCursors,proto3" json:"topic_cursors,omitempty"`
@@ -1784,16 +1754,9 @@ func (x *Transaction) GetPanicDiagnostic() string {
 	return ""
 }
 
-func (x *Transaction) GetMayHaveReadDamagedKey() bool {
+func (x *Transaction) GetAwaitsConfirmation() bool {
 	if x != nil {
-		return x.MayHaveReadDamagedKey
-	}
-	return false
-}
-
-func (x *Transaction) GetMayHaveRunInSource() bool {
-	if x != nil {
-		return x.MayHaveRunInSource
+		return x.AwaitsConfirmation
 	}
 	return false
 }
@@ -3114,8 +3077,7 @@ type ScheduledStart struct {
 	// The microseconds until the deadline. Zero selects the default.
 	Duration int64 `protobuf:"varint,5,opt,name=duration,proto3" json:"duration,omitempty"`
 	// Unless it is zero, the start has reserved its ID and this deployment.
-	Deployment         uint32 `protobuf:"varint,6,opt,name=deployment,proto3" json:"deployment,omitempty"`
-	MayHaveRunInSource bool   `protobuf:"varint,7,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
+	Deployment uint32 `protobuf:"varint,6,opt,name=deployment,proto3" json:"deployment,omitempty"`
 	// An encoded reprise.history.v1.Annotations.
 	Annotations   []byte `protobuf:"bytes,100,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3192,13 +3154,6 @@ func (x *ScheduledStart) GetDeployment() uint32 {
 		return x.Deployment
 	}
 	return 0
-}
-
-func (x *ScheduledStart) GetMayHaveRunInSource() bool {
-	if x != nil {
-		return x.MayHaveRunInSource
-	}
-	return false
 }
 
 func (x *ScheduledStart) GetAnnotations() []byte {
@@ -3279,7 +3234,7 @@ func (x *TopicWait) GetTimeoutMonotonicTime() int64 {
 
 // RestoreItem has the XXH3-128 hash of the idempotency key of a request that the source of a restore has sent (kind 0) or of
 // an orphan (kind 1), that of a held transaction ID (kind 2), or that of a transaction that the source has aborted (kind 3),
-// whose body_hash counts its committed stages.
+// whose body_hash counts its committed stages in its lower half. The upper half selects the code with which the abort is repeated.
 type RestoreItem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -3348,6 +3303,76 @@ func (x *RestoreItem) GetBodyHash() uint64 {
 	return 0
 }
 
+// ConfirmationItem has the shard and the XXH3-128 hash of a transaction ID that awaits its confirmation after a lossy restore, with the
+// lower half shifted right by one bit. With is_early, the ID has been confirmed before its start.
+type ConfirmationItem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	HighHash      uint64                 `protobuf:"fixed64,2,opt,name=high_hash,json=highHash,proto3" json:"high_hash,omitempty"`
+	LowHash       uint64                 `protobuf:"fixed64,3,opt,name=low_hash,json=lowHash,proto3" json:"low_hash,omitempty"`
+	IsEarly       bool                   `protobuf:"varint,4,opt,name=is_early,json=isEarly,proto3" json:"is_early,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmationItem) Reset() {
+	*x = ConfirmationItem{}
+	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmationItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmationItem) ProtoMessage() {}
+
+func (x *ConfirmationItem) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmationItem.ProtoReflect.Descriptor instead.
+func (*ConfirmationItem) Descriptor() ([]byte, []int) {
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ConfirmationItem) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ConfirmationItem) GetHighHash() uint64 {
+	if x != nil {
+		return x.HighHash
+	}
+	return 0
+}
+
+func (x *ConfirmationItem) GetLowHash() uint64 {
+	if x != nil {
+		return x.LowHash
+	}
+	return 0
+}
+
+func (x *ConfirmationItem) GetIsEarly() bool {
+	if x != nil {
+		return x.IsEarly
+	}
+	return false
+}
+
 type Activation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -3360,7 +3385,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3397,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[29]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3410,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{29}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Activation) GetSequence() uint64 {
@@ -3427,7 +3452,7 @@ type HeldEndpoint struct {
 
 func (x *HeldEndpoint) Reset() {
 	*x = HeldEndpoint{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[30]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3464,7 @@ func (x *HeldEndpoint) String() string {
 func (*HeldEndpoint) ProtoMessage() {}
 
 func (x *HeldEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[30]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3477,7 @@ func (x *HeldEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldEndpoint.ProtoReflect.Descriptor instead.
 func (*HeldEndpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{30}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HeldEndpoint) GetName() string {
@@ -3477,18 +3502,19 @@ func (x *HeldEndpoint) GetIsReconciled() bool {
 }
 
 type RequestHold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HttpStatus    uint32                 `protobuf:"varint,1,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
-	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	IsFromRestore bool                   `protobuf:"varint,3,opt,name=is_from_restore,json=isFromRestore,proto3" json:"is_from_restore,omitempty"`
-	DeadlineDelay int64                  `protobuf:"varint,4,opt,name=deadline_delay,json=deadlineDelay,proto3" json:"deadline_delay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	HttpStatus         uint32                 `protobuf:"varint,1,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
+	Detail             string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	IsFromRestore      bool                   `protobuf:"varint,3,opt,name=is_from_restore,json=isFromRestore,proto3" json:"is_from_restore,omitempty"`
+	DeadlineDelay      int64                  `protobuf:"varint,4,opt,name=deadline_delay,json=deadlineDelay,proto3" json:"deadline_delay,omitempty"`
+	AwaitsConfirmation bool                   `protobuf:"varint,5,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RequestHold) Reset() {
 	*x = RequestHold{}
-	mi := &file_reprise_export_v1_export_proto_msgTypes[31]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3526,7 @@ func (x *RequestHold) String() string {
 func (*RequestHold) ProtoMessage() {}
 
 func (x *RequestHold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_export_v1_export_proto_msgTypes[31]
+	mi := &file_reprise_export_v1_export_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3539,7 @@ func (x *RequestHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestHold.ProtoReflect.Descriptor instead.
 func (*RequestHold) Descriptor() ([]byte, []int) {
-	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{31}
+	return file_reprise_export_v1_export_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RequestHold) GetHttpStatus() uint32 {
@@ -3544,11 +3570,18 @@ func (x *RequestHold) GetDeadlineDelay() int64 {
 	return 0
 }
 
+func (x *RequestHold) GetAwaitsConfirmation() bool {
+	if x != nil {
+		return x.AwaitsConfirmation
+	}
+	return false
+}
+
 var File_reprise_export_v1_export_proto protoreflect.FileDescriptor
 
 const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/export/v1/export.proto\x12\x11reprise.export.v1\x1a reprise/program/v1/program.proto\"\xf4\x04\n" +
+	"\x1ereprise/export/v1/export.proto\x12\x11reprise.export.v1\x1a reprise/program/v1/program.proto\"\xc9\x05\n" +
 	"\x05Batch\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.reprise.export.v1.HeaderR\x06header\x120\n" +
 	"\x06values\x18\x02 \x03(\v2\x18.reprise.export.v1.ValueR\x06values\x126\n" +
@@ -3560,7 +3593,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x10scheduled_starts\x18\t \x03(\v2!.reprise.export.v1.ScheduledStartR\x0fscheduledStarts\x12%\n" +
 	"\x0ehistory_blocks\x18\n" +
 	" \x03(\fR\rhistoryBlocks\x12C\n" +
-	"\rrestore_items\x18d \x03(\v2\x1e.reprise.export.v1.RestoreItemR\frestoreItems\"\x82\t\n" +
+	"\rrestore_items\x18d \x03(\v2\x1e.reprise.export.v1.RestoreItemR\frestoreItems\x12S\n" +
+	"\x12confirmation_items\x18\xac\x02 \x03(\v2#.reprise.export.v1.ConfirmationItemR\x11confirmationItems\"\x82\t\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
@@ -3653,25 +3687,20 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x0epublic_headers\x18d \x03(\tR\rpublicHeaders\x12/\n" +
 	"\x13secret_fingerprints\x18e \x03(\aR\x12secretFingerprints\x125\n" +
 	"\x17max_requests_per_second\x18f \x01(\x01R\x14maxRequestsPerSecond\x12\x14\n" +
-	"\x05http2\x18g \x01(\bR\x05http2\"\xca\x04\n" +
+	"\x05http2\x18g \x01(\bR\x05http2\"\x92\x03\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
 	"backupTime\x12)\n" +
-	"\x10history_sequence\x18\x03 \x01(\x04R\x0fhistorySequence\x12\x1b\n" +
-	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12!\n" +
-	"\fholds_timers\x18\x05 \x01(\bR\vholdsTimers\x12'\n" +
-	"\x0fresumption_time\x18\x06 \x01(\x03R\x0eresumptionTime\x12)\n" +
-	"\x10repeats_requests\x18\a \x01(\bR\x0frepeatsRequests\x120\n" +
-	"\x14inheritance_end_time\x18\b \x01(\x03R\x12inheritanceEndTime\x12/\n" +
-	"\x11origin_cluster_id\x18d \x01(\tH\x00R\x0foriginClusterId\x88\x01\x01\x12F\n" +
+	"\x10history_sequence\x18\x03 \x01(\x04R\x0fhistorySequence\x12'\n" +
+	"\x0fresumption_time\x18\x06 \x01(\x03R\x0eresumptionTime\x12*\n" +
+	"\x11origin_cluster_id\x18d \x01(\tR\x0foriginClusterId\x12F\n" +
 	"\x0eheld_endpoints\x18e \x03(\v2\x1f.reprise.export.v1.HeldEndpointR\rheldEndpoints\x12\x19\n" +
 	"\bis_exact\x18( \x01(\bR\aisExact\x12(\n" +
 	"\x10source_stop_time\x18f \x01(\x03R\x0esourceStopTime\x12\x19\n" +
 	"\bcut_time\x18g \x01(\x03R\acutTime\x12\x1d\n" +
 	"\n" +
-	"timer_lead\x18h \x01(\x03R\ttimerLeadB\x14\n" +
-	"\x12_origin_cluster_id\"S\n" +
+	"timer_lead\x18h \x01(\x03R\ttimerLead\"S\n" +
 	"\x05Value\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x18\n" +
@@ -3708,7 +3737,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x15origin_monotonic_time\x18f \x01(\x03R\x13originMonotonicTime\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xfa\x11\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xbd\x11\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3737,9 +3766,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x15cancellation_disabled\x18\x14 \x01(\bR\x14cancellationDisabled\x12C\n" +
 	"\fcancellation\x18\x7f \x01(\v2\x1f.reprise.export.v1.CancellationR\fcancellation\x12-\n" +
 	"\x13is_held_after_panic\x18\x16 \x01(\bR\x10isHeldAfterPanic\x12)\n" +
-	"\x10panic_diagnostic\x18\x17 \x01(\tR\x0fpanicDiagnostic\x128\n" +
-	"\x19may_have_read_damaged_key\x18\x18 \x01(\bR\x15mayHaveReadDamagedKey\x122\n" +
-	"\x16may_have_run_in_source\x18\x19 \x01(\bR\x12mayHaveRunInSource\x12F\n" +
+	"\x10panic_diagnostic\x18\x17 \x01(\tR\x0fpanicDiagnostic\x12/\n" +
+	"\x13awaits_confirmation\x18\x18 \x01(\bR\x12awaitsConfirmation\x12F\n" +
 	"\x0estopped_timers\x18\x1a \x03(\v2\x1f.reprise.export.v1.StoppedTimerR\rstoppedTimers\x12/\n" +
 	"\x13rejected_operations\x18\x1b \x03(\rR\x12rejectedOperations\x12P\n" +
 	"\x11cancelled_fetches\x18\x1c \x03(\v2#.reprise.export.v1.PendingOperationR\x10cancelledFetches\x12X\n" +
@@ -3882,7 +3910,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\xfe\x01\n" +
+	"generation\"\xca\x01\n" +
 	"\x0eScheduledStart\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3891,8 +3919,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\bduration\x18\x05 \x01(\x03R\bduration\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x06 \x01(\rR\n" +
-	"deployment\x122\n" +
-	"\x16may_have_run_in_source\x18\a \x01(\bR\x12mayHaveRunInSource\x12 \n" +
+	"deployment\x12 \n" +
 	"\vannotations\x18d \x01(\fR\vannotations\"\x99\x01\n" +
 	"\tTopicWait\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x1d\n" +
@@ -3904,7 +3931,12 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x1b\n" +
 	"\thigh_hash\x18\x02 \x01(\x06R\bhighHash\x12\x19\n" +
 	"\blow_hash\x18\x03 \x01(\x06R\alowHash\x12\x1b\n" +
-	"\tbody_hash\x18\x04 \x01(\x06R\bbodyHash\"p\n" +
+	"\tbody_hash\x18\x04 \x01(\x06R\bbodyHash\"{\n" +
+	"\x10ConfirmationItem\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
+	"\thigh_hash\x18\x02 \x01(\x06R\bhighHash\x12\x19\n" +
+	"\blow_hash\x18\x03 \x01(\x06R\alowHash\x12\x19\n" +
+	"\bis_early\x18\x04 \x01(\bR\aisEarly\"p\n" +
 	"\n" +
 	"Activation\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -3915,13 +3947,14 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
 	"backupTime\x12#\n" +
-	"\ris_reconciled\x18\x03 \x01(\bR\fisReconciled\"\x95\x01\n" +
+	"\ris_reconciled\x18\x03 \x01(\bR\fisReconciled\"\xc6\x01\n" +
 	"\vRequestHold\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12&\n" +
 	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestore\x12%\n" +
-	"\x0edeadline_delay\x18\x04 \x01(\x03R\rdeadlineDelayB?Z=github.com/gendry-freight/reprise/internal/format/pb/exportpbb\x06proto3"
+	"\x0edeadline_delay\x18\x04 \x01(\x03R\rdeadlineDelay\x12/\n" +
+	"\x13awaits_confirmation\x18\x05 \x01(\bR\x12awaitsConfirmationB?Z=github.com/gendry-freight/reprise/internal/format/pb/exportpbb\x06proto3"
 
 var (
 	file_reprise_export_v1_export_proto_rawDescOnce sync.Once
@@ -3935,7 +3968,7 @@ func file_reprise_export_v1_export_proto_rawDescGZIP() []byte {
 	return file_reprise_export_v1_export_proto_rawDescData
 }
 
-var file_reprise_export_v1_export_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_reprise_export_v1_export_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_reprise_export_v1_export_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: reprise.export.v1.Batch
 	(*Header)(nil),                // 1: reprise.export.v1.Header
@@ -3966,13 +3999,14 @@ var file_reprise_export_v1_export_proto_goTypes = []any{
 	(*ScheduledStart)(nil),        // 26: reprise.export.v1.ScheduledStart
 	(*TopicWait)(nil),             // 27: reprise.export.v1.TopicWait
 	(*RestoreItem)(nil),           // 28: reprise.export.v1.RestoreItem
-	(*Activation)(nil),            // 29: reprise.export.v1.Activation
-	(*HeldEndpoint)(nil),          // 30: reprise.export.v1.HeldEndpoint
-	(*RequestHold)(nil),           // 31: reprise.export.v1.RequestHold
-	(*programpb.MapSchema)(nil),   // 32: reprise.program.v1.MapSchema
-	(*programpb.SentRequest)(nil), // 33: reprise.program.v1.SentRequest
-	(*programpb.SelectCase)(nil),  // 34: reprise.program.v1.SelectCase
-	(*programpb.Choice)(nil),      // 35: reprise.program.v1.Choice
+	(*ConfirmationItem)(nil),      // 29: reprise.export.v1.ConfirmationItem
+	(*Activation)(nil),            // 30: reprise.export.v1.Activation
+	(*HeldEndpoint)(nil),          // 31: reprise.export.v1.HeldEndpoint
+	(*RequestHold)(nil),           // 32: reprise.export.v1.RequestHold
+	(*programpb.MapSchema)(nil),   // 33: reprise.program.v1.MapSchema
+	(*programpb.SentRequest)(nil), // 34: reprise.program.v1.SentRequest
+	(*programpb.SelectCase)(nil),  // 35: reprise.program.v1.SelectCase
+	(*programpb.Choice)(nil),      // 36: reprise.program.v1.Choice
 }
 var file_reprise_export_v1_export_proto_depIdxs = []int32{
 	1,  // 0: reprise.export.v1.Batch.header:type_name -> reprise.export.v1.Header
@@ -3984,41 +4018,42 @@ var file_reprise_export_v1_export_proto_depIdxs = []int32{
 	25, // 6: reprise.export.v1.Batch.subscribers:type_name -> reprise.export.v1.Subscriber
 	26, // 7: reprise.export.v1.Batch.scheduled_starts:type_name -> reprise.export.v1.ScheduledStart
 	28, // 8: reprise.export.v1.Batch.restore_items:type_name -> reprise.export.v1.RestoreItem
-	3,  // 9: reprise.export.v1.Header.streams:type_name -> reprise.export.v1.Stream
-	4,  // 10: reprise.export.v1.Header.deployments:type_name -> reprise.export.v1.Deployment
-	5,  // 11: reprise.export.v1.Header.exclusion:type_name -> reprise.export.v1.Exclusion
-	6,  // 12: reprise.export.v1.Header.shard_map:type_name -> reprise.export.v1.ShardMap
-	7,  // 13: reprise.export.v1.Header.configuration:type_name -> reprise.export.v1.Configuration
-	9,  // 14: reprise.export.v1.Header.restorations:type_name -> reprise.export.v1.Restoration
-	32, // 15: reprise.export.v1.Header.map_fields:type_name -> reprise.program.v1.MapSchema
-	29, // 16: reprise.export.v1.Header.past_activations:type_name -> reprise.export.v1.Activation
-	2,  // 17: reprise.export.v1.Header.placement:type_name -> reprise.export.v1.Placement
-	6,  // 18: reprise.export.v1.Placement.target:type_name -> reprise.export.v1.ShardMap
-	8,  // 19: reprise.export.v1.Configuration.endpoints:type_name -> reprise.export.v1.Endpoint
-	30, // 20: reprise.export.v1.Restoration.held_endpoints:type_name -> reprise.export.v1.HeldEndpoint
-	12, // 21: reprise.export.v1.Message.attributes:type_name -> reprise.export.v1.Attribute
-	17, // 22: reprise.export.v1.Transaction.pending:type_name -> reprise.export.v1.PendingOperation
-	23, // 23: reprise.export.v1.Transaction.holds:type_name -> reprise.export.v1.Hold
-	14, // 24: reprise.export.v1.Transaction.cancellation:type_name -> reprise.export.v1.Cancellation
-	20, // 25: reprise.export.v1.Transaction.stopped_timers:type_name -> reprise.export.v1.StoppedTimer
-	17, // 26: reprise.export.v1.Transaction.cancelled_fetches:type_name -> reprise.export.v1.PendingOperation
-	21, // 27: reprise.export.v1.Transaction.unconfirmed_receipts:type_name -> reprise.export.v1.UnconfirmedReceipt
-	33, // 28: reprise.export.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
-	26, // 29: reprise.export.v1.Transaction.follow_up:type_name -> reprise.export.v1.ScheduledStart
-	34, // 30: reprise.export.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
-	35, // 31: reprise.export.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
-	15, // 32: reprise.export.v1.Cancellation.awaited:type_name -> reprise.export.v1.AwaitedOperation
-	16, // 33: reprise.export.v1.Cancellation.cuts:type_name -> reprise.export.v1.GroupCut
-	18, // 34: reprise.export.v1.PendingOperation.fetch:type_name -> reprise.export.v1.FetchState
-	19, // 35: reprise.export.v1.FetchState.unverified_reply:type_name -> reprise.export.v1.UnverifiedReply
-	31, // 36: reprise.export.v1.FetchState.hold:type_name -> reprise.export.v1.RequestHold
-	23, // 37: reprise.export.v1.Participation.holds:type_name -> reprise.export.v1.Hold
-	27, // 38: reprise.export.v1.Hold.topic_waits:type_name -> reprise.export.v1.TopicWait
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	29, // 9: reprise.export.v1.Batch.confirmation_items:type_name -> reprise.export.v1.ConfirmationItem
+	3,  // 10: reprise.export.v1.Header.streams:type_name -> reprise.export.v1.Stream
+	4,  // 11: reprise.export.v1.Header.deployments:type_name -> reprise.export.v1.Deployment
+	5,  // 12: reprise.export.v1.Header.exclusion:type_name -> reprise.export.v1.Exclusion
+	6,  // 13: reprise.export.v1.Header.shard_map:type_name -> reprise.export.v1.ShardMap
+	7,  // 14: reprise.export.v1.Header.configuration:type_name -> reprise.export.v1.Configuration
+	9,  // 15: reprise.export.v1.Header.restorations:type_name -> reprise.export.v1.Restoration
+	33, // 16: reprise.export.v1.Header.map_fields:type_name -> reprise.program.v1.MapSchema
+	30, // 17: reprise.export.v1.Header.past_activations:type_name -> reprise.export.v1.Activation
+	2,  // 18: reprise.export.v1.Header.placement:type_name -> reprise.export.v1.Placement
+	6,  // 19: reprise.export.v1.Placement.target:type_name -> reprise.export.v1.ShardMap
+	8,  // 20: reprise.export.v1.Configuration.endpoints:type_name -> reprise.export.v1.Endpoint
+	31, // 21: reprise.export.v1.Restoration.held_endpoints:type_name -> reprise.export.v1.HeldEndpoint
+	12, // 22: reprise.export.v1.Message.attributes:type_name -> reprise.export.v1.Attribute
+	17, // 23: reprise.export.v1.Transaction.pending:type_name -> reprise.export.v1.PendingOperation
+	23, // 24: reprise.export.v1.Transaction.holds:type_name -> reprise.export.v1.Hold
+	14, // 25: reprise.export.v1.Transaction.cancellation:type_name -> reprise.export.v1.Cancellation
+	20, // 26: reprise.export.v1.Transaction.stopped_timers:type_name -> reprise.export.v1.StoppedTimer
+	17, // 27: reprise.export.v1.Transaction.cancelled_fetches:type_name -> reprise.export.v1.PendingOperation
+	21, // 28: reprise.export.v1.Transaction.unconfirmed_receipts:type_name -> reprise.export.v1.UnconfirmedReceipt
+	34, // 29: reprise.export.v1.Transaction.sent_requests:type_name -> reprise.program.v1.SentRequest
+	26, // 30: reprise.export.v1.Transaction.follow_up:type_name -> reprise.export.v1.ScheduledStart
+	35, // 31: reprise.export.v1.Transaction.topic_cursors:type_name -> reprise.program.v1.SelectCase
+	36, // 32: reprise.export.v1.Transaction.recent_rejections:type_name -> reprise.program.v1.Choice
+	15, // 33: reprise.export.v1.Cancellation.awaited:type_name -> reprise.export.v1.AwaitedOperation
+	16, // 34: reprise.export.v1.Cancellation.cuts:type_name -> reprise.export.v1.GroupCut
+	18, // 35: reprise.export.v1.PendingOperation.fetch:type_name -> reprise.export.v1.FetchState
+	19, // 36: reprise.export.v1.FetchState.unverified_reply:type_name -> reprise.export.v1.UnverifiedReply
+	32, // 37: reprise.export.v1.FetchState.hold:type_name -> reprise.export.v1.RequestHold
+	23, // 38: reprise.export.v1.Participation.holds:type_name -> reprise.export.v1.Hold
+	27, // 39: reprise.export.v1.Hold.topic_waits:type_name -> reprise.export.v1.TopicWait
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_reprise_export_v1_export_proto_init() }
@@ -4026,7 +4061,6 @@ func file_reprise_export_v1_export_proto_init() {
 	if File_reprise_export_v1_export_proto != nil {
 		return
 	}
-	file_reprise_export_v1_export_proto_msgTypes[9].OneofWrappers = []any{}
 	file_reprise_export_v1_export_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4034,7 +4068,7 @@ func file_reprise_export_v1_export_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_export_v1_export_proto_rawDesc), len(file_reprise_export_v1_export_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -141,6 +141,14 @@ func (s *State) FindIDReservation(id string) *enginepb.IDReservation {
 	return nil
 }
 
+// ListReservedIDs returns the IDs for which FindIDReservation has a result.
+func (s *State) ListReservedIDs() (ids []string) {
+	for _, key := range s.reservedIDs.ListKeys() {
+		ids = append(ids, string(key))
+	}
+	return ids
+}
+
 // reserveID counts start as an open transaction of its deployment, which therefore cannot be removed.
 func (s *State) reserveID(start *enginepb.Start) {
 	reservation := s.FindIDReservation(start.Id)
@@ -167,6 +175,7 @@ func (s *State) releaseID(start *enginepb.Start) {
 	reservation.StartCount--
 	if reservation.StartCount == 0 {
 		reservation.Reset()
+		s.onIDReleased(start.Id)
 	}
 	s.reservedIDs.Write([]byte(start.Id), reservation)
 }

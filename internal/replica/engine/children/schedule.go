@@ -35,6 +35,14 @@ func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
 	return nil
 }
 
+// IsScheduled reports whether a committed transaction has requested the start of id.
+func (s *State) IsScheduled(id string) bool {
+	return s.reservedIDs.GetCount() > 0 && s.reservedIDs.Contains([]byte(id)) &&
+		slices.ContainsFunc(s.scheduledByShard.ListNumbers(keyspace.GetTransactionShard(id)), func(sequence uint64) bool {
+			return s.GetScheduledStart(sequence).Id == id
+		})
+}
+
 // RemoveScheduledStart ends a start and its reservation, if it is still scheduled.
 func (s *State) RemoveScheduledStart(sequence uint64) {
 	start := s.GetScheduledStart(sequence)

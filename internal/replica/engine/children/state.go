@@ -18,8 +18,9 @@ import (
 // State is this role's part of the state of a group.
 type State struct {
 	*core.Shared
-	catalog *catalog.State
-	report  *StartReport
+	catalog      *catalog.State
+	report       *StartReport
+	onIDReleased func(id string)
 
 	// parents is keyed by reference, preparedStarts and scheduledStarts by sequence, and reservedIDs by transaction ID.
 	parents         tables.Map[*enginepb.PreparedParent]
@@ -37,11 +38,13 @@ type Config struct {
 	Shared  *core.Shared
 	Catalog *catalog.State
 	Report  *StartReport
+	// OnIDReleased is called when an ID is no longer reserved.
+	OnIDReleased func(id string)
 }
 
 // NewState returns the initial state, and adds its tables to registry.
 func NewState(config Config, registry *tables.Registry) *State {
-	s := &State{Shared: config.Shared, catalog: config.Catalog, report: config.Report}
+	s := &State{Shared: config.Shared, catalog: config.Catalog, report: config.Report, onIDReleased: config.OnIDReleased}
 	registry.AddStored("children.parents", &s.parents)
 	registry.AddStored("children.preparedStarts", &s.preparedStarts)
 	registry.AddStored("children.scheduledStarts", &s.scheduledStarts)

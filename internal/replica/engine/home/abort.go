@@ -45,12 +45,12 @@ func (s *State) mustHoldOnFailure(t *Transaction) bool {
 
 // isBoundByDeadline reports whether t has missed a deadline that aborts it where it would wait.
 func (s *State) isBoundByDeadline(t *Transaction) bool {
-	return t.MissedDeadline != 0 && !t.isQuarantined() && (!t.HasDefaultDeadline || !s.forbidsAutomaticAbort(t) || !s.mustHoldOnFailure(t))
+	return t.MissedDeadline != 0 && !t.awaitsConfirmation() && (!t.HasDefaultDeadline || !s.forbidsAutomaticAbort(t) || !s.mustHoldOnFailure(t))
 }
 
 // permitsClaim is false for a request that would begin to take effect after the deadline.
 func (s *State) permitsClaim(t *Transaction, pending *enginepb.PendingOperation) bool {
-	return !t.isQuarantined() && (IsUnresolved(pending) || !s.isBoundByDeadline(t))
+	return !t.awaitsConfirmation() && (IsUnresolved(pending) || !s.isBoundByDeadline(t))
 }
 
 // passDeadline is called when the deadline of t has passed. If t stays open, it gets a new deadline, because scans and
@@ -59,7 +59,7 @@ func (s *State) passDeadline(t *Transaction) {
 	if s.suspendDeadline(t) || s.suspendFollowUpDeadline(t) {
 		return
 	}
-	if len(t.SentRequests) == 0 && !t.HasUnresolvedRequest() && !t.isQuarantined() {
+	if len(t.SentRequests) == 0 && !t.HasUnresolvedRequest() && !t.awaitsConfirmation() {
 		s.abortAtDeadline(t)
 		return
 	}
@@ -88,7 +88,7 @@ func (s *State) abortAtDeadline(t *Transaction) {
 
 // scheduleReview has reviewTransaction called at the end of the command, after the answers within this group.
 func (s *State) scheduleReview(t *Transaction) {
-	if t.Cancellation != nil || t.MissedDeadline != 0 || t.Phase == phaseHeld {
+	if t.Cancellation != nil || t.MissedDeadline != 0 || t.Phase == phaseHeld || s.Root.Restoration != nil && t.findRestoreHold() != nil {
 		s.reviews = append(s.reviews, t.Number)
 	}
 }
@@ -107,6 +107,9 @@ func (s *State) HasDueReview() bool { return len(s.reviews) > 0 && !s.defersRevi
 func (s *State) reviewTransaction(t *Transaction) {
 	if t == nil || t.Phase == phaseAborting || s.stallIfFrozen(t) {
 		return
+	}
+	if s.Root.Restoration != nil {
+		s.continueIfConfirmed(t)
 	}
 	s.enforceMissedDeadline(t)
 	if t.Cancellation != nil {
@@ -151,6 +154,7 @@ func (s *State) startFollowUp(parent *Transaction) (t *Transaction, kept []progr
 		SentRequests: s.ListSentRequests(parent), CommittedStageCount: parent.GetCommittedStageCount(),
 	})
 	s.openTransaction(t, start)
+	s.inheritConfirmation(t, parent)
 	kept = parent.decodeFollowUpReservations()
 	s.beginSuccessor(t, kept, &programpb.StageStart{})
 	return t, kept

@@ -150,7 +150,7 @@ func (t *Transaction) removeAwaited(group int) {
 // keys can miss a decided commit. The timestamp is above its clock, and thus above that of every read that it has
 // completed, and is at least that of each prepare.
 func (s *State) commitIfReady(t *Transaction) {
-	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) || s.quarantineUndoneAbort(t) {
+	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) || s.holdUnconfirmedCommit(t) {
 		return
 	}
 	if failure, isWaiting := s.participant.CheckLocal(&t.local); isWaiting {
@@ -207,7 +207,6 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	s.indexDeadline(phaseAborting, t.GetDeadline(), t.Number)
 	if t.IsHeld() {
 		s.catalog.GetDeployment(t.Deployment).HeldTransactionCount--
-		s.quarantined.Delete(t.Number)
 		if !strings.HasSuffix(t.Ending.Diagnostic, message) {
 			message += "; the transaction was held after " + t.Ending.Diagnostic
 		}
@@ -216,7 +215,7 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 		t.Ending = t.resetEnding()
 	}
 	s.stopWithdrawalTimer(t)
-	t.Phase = phaseAborting
+	t.Phase, t.Ending.AwaitsConfirmation = phaseAborting, false
 	t.Ending.Failure = &enginepb.Failure{Code: code, Message: message}
 	if t.FollowUp != nil && len(t.ParentAbort) > 0 {
 		s.addUnreleasedGroups(t)
@@ -292,6 +291,7 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	if outcome.Id == "" {
 		outcome.Id = t.Id
 		s.ended.addTransaction(t)
+		s.restoration.ForgetID(t.Id)
 	}
 	outcome.StartDigest, outcome.Annotations = s.getStartDigest(t), t.Annotations
 	audit.Program, audit.Input, audit.Record, audit.StartTime = t.Program, t.Input, t.Record, t.StartTime

@@ -17,17 +17,6 @@ import (
 // HasDeadline reports whether t has a deadline. Otherwise GetDeadline only orders it in scans.
 func (t *Transaction) HasDeadline() bool { return catalog.HasDeadline(&t.Transaction) }
 
-// getEarliestDeadline omits the deadlines that were replaced in time, or before any restore.
-func (t *Transaction) getEarliestDeadline() int64 {
-	deadline := t.GetDeadline()
-	for _, extension := range t.DeadlineExtensions {
-		if extension.WasOverdueAfterRestore {
-			deadline = min(deadline, extension.PreviousDeadline)
-		}
-	}
-	return deadline
-}
-
 // startDeadline sets the start time and the deadline of the new transaction t. duration is that of its start.
 func (s *State) startDeadline(t *Transaction, duration int64) {
 	t.StartTime, t.Duration = s.Root.Time, limits.NoDeadline.Microseconds()
@@ -66,9 +55,6 @@ func (s *State) ApplyDeadlineChange(change *enginepb.DeadlineChange) {
 	s.recordIntervention(t, annotations.ActionExtend, change.Subject, "")
 	isWithinMargin := t.MissedDeadline == 0 && deadline != 0 && deadline <= t.GetDeadline()
 	if t.MissedDeadline != 0 {
-		if s.Root.Restoration != nil {
-			s.keepMissedDeadline(t)
-		}
 		t.MissedDeadline = 0
 		s.Root.OverdueTransactionCount--
 	}
@@ -85,18 +71,6 @@ func (s *State) ApplyDeadlineChange(change *enginepb.DeadlineChange) {
 	}
 	s.catalog.IndexStart(&t.Transaction, 1)
 	s.scheduleReview(t)
-}
-
-// keepMissedDeadline records that the source of a restore has missed the deadline of t too, and knows no later change.
-func (s *State) keepMissedDeadline(t *Transaction) {
-	index := slices.IndexFunc(t.DeadlineExtensions, func(extension *enginepb.DeadlineExtension) bool {
-		return extension.PreviousDeadline == t.MissedDeadline
-	})
-	if index < 0 { // An import has dropped it. Without a sequence, the extension precedes every scan.
-		index, t.DeadlineExtensions = 0, slices.Insert(t.DeadlineExtensions, 0, &enginepb.DeadlineExtension{PreviousDeadline: t.MissedDeadline})
-		s.extensions.updatePosition(tables.Insert, t, t.DeadlineExtensions[0])
-	}
-	t.DeadlineExtensions[index].WasOverdueAfterRestore = true
 }
 
 // extendDefaultDeadline lets a deadline that nobody chose count from the timeout of a wait, if its ordinary or its
@@ -133,7 +107,6 @@ func (s *State) moveDeadline(t *Transaction, deadline int64) {
 		deadline++ // Scans need distinct positions.
 	}
 	extension := &enginepb.DeadlineExtension{Sequence: s.TakeSequence(), PreviousDeadline: t.GetDeadline()}
-	extension.WasOverdueAfterRestore = s.restoration.MayHaveExpiredInSource(t.StartTime, t.GetDeadline())
 	t.DeadlineExtensions = append(t.DeadlineExtensions, extension)
 	s.setDuration(t, deadline-t.StartTime)
 	s.extensions.updatePosition(tables.Insert, t, extension)

@@ -45,11 +45,8 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 		FollowUp: core.ExportStart(t.FollowUp), FollowUpReservations: t.FollowUpReservations, ParentAbort: t.ParentAbort, Annotations: t.Annotations,
 		Cancellation: exportCancellation(t.Cancellation), UndoneAbortBackupId: t.UndoneAbortBackupId,
 	}
-	if earliest := t.getEarliestDeadline(); earliest != row.Deadline {
-		row.EarliestDeadline = earliest
-	}
 	if ending := t.Ending; t.IsHeld() {
-		row.IsHeldAfterPanic, row.PanicDiagnostic, row.MayHaveReadDamagedKey = true, ending.Diagnostic, ending.IsQuarantined
+		row.IsHeldAfterPanic, row.PanicDiagnostic, row.AwaitsConfirmation = true, ending.Diagnostic, ending.AwaitsConfirmation
 		row.HoldCode, row.HoldMessage = ending.HoldCause.GetCode(), ending.HoldCause.GetMessage()
 		row.HasReturned, row.CancelledOperations = ending.HasReturned, ending.CancelledOperations
 	}
@@ -99,7 +96,7 @@ func exportFetchState(state *enginepb.FetchState) *exportpb.FetchState {
 		row.UnverifiedReply = &exportpb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers}
 	}
 	if hold := state.Hold; hold != nil {
-		row.Hold = &exportpb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay}
+		row.Hold = &exportpb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay, AwaitsConfirmation: hold.AwaitsConfirmation}
 	}
 	return row
 }

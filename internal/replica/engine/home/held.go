@@ -71,6 +71,9 @@ func (s *State) revokePrepares(t *Transaction) (awaitedGroups []uint32) {
 func (s *State) HandleUnprepared(source int, number uint64) {
 	if t := s.transactions.ModifyRecord(number); t != nil && t.IsHeld() {
 		t.removeAwaited(source)
+		if t.awaitsConfirmation() {
+			s.scheduleReview(t)
+		}
 	}
 }
 
@@ -93,7 +96,7 @@ func (s *State) RevertFinishedTransaction(number uint64) {
 }
 
 func (t *Transaction) isReverted() bool {
-	return t.Ending.GetHasReturned() && t.Ending.HoldCause == nil && !t.isQuarantined()
+	return t.Ending.GetHasReturned() && t.Ending.HoldCause == nil && !t.awaitsConfirmation()
 }
 
 // ResumeRevertedTransaction makes a transaction runnable after RevertFinishedTransaction.

@@ -45,9 +45,6 @@ func (s *State) importTransaction(row *exportpb.Transaction) *Transaction {
 	t.TopicCursors = row.TopicCursors
 	t.MigrationSequences, t.RetentionStartTime, t.RetentionEndTime = row.MigrationSequences, row.RetentionStartTime, row.RetentionEndTime
 	t.AncestorStartTime, t.UnconsumedAnswerCount = row.AncestorStartTime, row.UnconsumedAnswerCount
-	if row.EarliestDeadline != 0 { // Without a sequence, the extension precedes every scan.
-		t.DeadlineExtensions = []*enginepb.DeadlineExtension{{PreviousDeadline: row.EarliestDeadline, WasOverdueAfterRestore: true}}
-	}
 	s.catalog.CountTransaction(&t.Transaction, 1)
 	if row.IsHeldAfterPanic {
 		s.importHeldState(t, row)
@@ -64,7 +61,6 @@ func (s *State) importTransaction(row *exportpb.Transaction) *Transaction {
 	}
 	s.timers.ImportMonotonicTimer(row.DeadlineMonotonicTime, timers.Deadline, 0, t.Number)
 	s.importWaits(t, row)
-	s.importRestoreHolds(t, row)
 	s.importCancellation(t, row.Cancellation)
 	s.indexTransaction(t)
 	return t
@@ -77,9 +73,7 @@ func (s *State) importHeldState(t *Transaction, row *exportpb.Transaction) {
 	if row.HoldCode != "" {
 		t.Ending.HoldCause = &enginepb.Failure{Code: row.HoldCode, Message: row.HoldMessage}
 	}
-	if row.MayHaveReadDamagedKey {
-		s.markQuarantined(t)
-	}
+	t.Ending.AwaitsConfirmation = row.AwaitsConfirmation
 }
 
 func (s *State) importAbortState(t *Transaction, row *exportpb.Transaction) {
@@ -132,6 +126,6 @@ func (s *State) importFetch(pending *enginepb.PendingOperation, row *exportpb.Pe
 		pending.Fetch.UnverifiedReply = &enginepb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers}
 	}
 	if hold := fetch.Hold; hold != nil {
-		pending.Fetch.Hold = &enginepb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay}
+		pending.Fetch.Hold = &enginepb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay, AwaitsConfirmation: hold.AwaitsConfirmation}
 	}
 }

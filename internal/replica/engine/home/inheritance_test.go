@@ -55,7 +55,7 @@ var transactionFieldRules = map[protoreflect.Name]fieldRules{
 	"cancellation":           {stage: copied},
 	"parent_abort":           {stage: copied},
 	"topic_cursors":          {stage: copied},
-	"deadline_extensions":    {stage: copied, exportField: "earliest_deadline"},
+	"deadline_extensions":    {stage: copied},
 	"undone_abort_backup_id": {stage: copied},
 	// The aborting parent keeps the shard from moving, and a drain ends its wait for the archive.
 	"awaits_archived_abort": {exportField: notExported},

@@ -215,7 +215,7 @@ func (s *State) ApplyMigration(migration *enginepb.Migration) {
 		return
 	}
 	source := s.catalog.GetDeployment(t.Deployment)
-	if t.isQuarantined() {
+	if t.awaitsConfirmation() {
 		source.HeldTransactionCount--
 		target.HeldTransactionCount++
 	} else if t.IsHeld() {

@@ -200,8 +200,7 @@ const (
 type UnresolvedRequest struct {
 	TransactionID, IdempotencyKey, Attempt string
 	Pending                                *enginepb.PendingOperation
-	IsInDoubt, HasHeldID                   bool
-	ExpiryTime                             int64
+	IsInDoubt, HasHeldID, IsUnconfirmed    bool
 }
 
 // UnresolvedPage is a bounded part of a group's unresolved requests.
@@ -231,7 +230,7 @@ func (s *State) ListUnresolvedRequests(first uint64) (page UnresolvedPage) {
 				tables.DecodeMessage(encoded, copied)
 				page.Requests = append(page.Requests, UnresolvedRequest{
 					strings.Clone(t.Id), s.GetIdempotencyKey(t, pending), s.GetAttemptID(t, pending), copied,
-					s.isInDoubt(pending), s.restoration.IsIDHeld(t.Id), s.getEarliestExpiryTime(t),
+					s.isInDoubt(pending), s.restoration.IsIDHeld(t.Id), s.restoration.IsUnconfirmed(t.Id),
 				})
 				byteCount += len(t.Id) + len(encoded)
 			}

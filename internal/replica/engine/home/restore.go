@@ -1,23 +1,20 @@
 package home
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 )
 
-// A restored group holds each request with effects whose endpoint or transaction ID is held, or whose transaction's deadline
-// the source has reached: a client may have replaced that transaction after its abort. The request counts as
-// possibly processed, and only a FetchResolution ends its hold. The release of an endpoint concerns only later requests,
-// so no entry sends an unbounded number of them.
+// A restored group holds each request with effects whose endpoint or transaction ID is held. The request counts as possibly processed, and
+// only a FetchResolution ends its hold. The release of an endpoint concerns only later requests, so no entry sends an unbounded number of them.
 
 const (
 	restoreHoldDetail = "the source cluster of a restore may have sent it; see 'reprise restore release'"
 	inDoubtDetail     = "the source cluster of a restore may have sent it; see 'reprise restore resolve'"
+	deferredDetail    = "its transaction is unconfirmed, being cancelled, or aborted in the source cluster of a restore; see 'reprise restore confirm'"
 )
 
 func isHeldByRestore(pending *enginepb.PendingOperation) bool {
@@ -32,31 +29,6 @@ func (t *Transaction) findRestoreHold() *enginepb.RequestHold {
 	return nil
 }
 
-// getSourceExpiryTime returns when a source may have reached the deadline of t, whatever holds and operators have made of it
-// since, or zero.
-func (s *State) getSourceExpiryTime(t *Transaction) int64 {
-	deadline := min(t.getEarliestDeadline(), cmp.Or(t.MissedDeadline, math.MaxInt64))
-	if !t.HasDeadline() && deadline == t.GetDeadline() {
-		return 0
-	}
-	return s.restoration.GetExpiryTime(t.StartTime, deadline)
-}
-
-// getEarliestExpiryTime is getSourceExpiryTime for the requests that a release sends, and also covers a repeated start. Later
-// requests do not use it, because after an old backup it would hold those of every transaction that was open in the source.
-func (s *State) getEarliestExpiryTime(t *Transaction) int64 {
-	expiryTime, firstDeadline := s.getSourceExpiryTime(t), t.GetDeadline()
-	if len(t.DeadlineExtensions) > 0 {
-		firstDeadline = t.DeadlineExtensions[0].PreviousDeadline
-	} else if !t.HasDeadline() {
-		return expiryTime
-	}
-	if repeatedTime, mayBeRepeated := s.restoration.FindRepeatedStartExpiryTime(t.StartTime, firstDeadline); mayBeRepeated {
-		return min(repeatedTime, cmp.Or(expiryTime, math.MaxInt64))
-	}
-	return expiryTime
-}
-
 // checkRestoredRequest is called for a new request with effects in a restored group.
 func (s *State) checkRestoredRequest(t *Transaction, pending *enginepb.PendingOperation) {
 	if s.AreTimersStopped() && !s.Root.Restoration.IsExact && s.catalog.FindEndpoint(pending.Endpoint) == nil {
@@ -64,13 +36,16 @@ func (s *State) checkRestoredRequest(t *Transaction, pending *enginepb.PendingOp
 	}
 	if s.holdsRequests(t, pending.Endpoint) {
 		s.holdRequest(t, pending)
+	} else if !s.maySend(t) {
+		s.holdRequest(t, pending)
+		deferRequest(pending)
 	} else {
 		s.avoidOrphanKey(t, pending)
 	}
 }
 
 func (s *State) holdsRequests(t *Transaction, endpoint string) bool {
-	return s.restoration.IsEndpointHeld(endpoint) || s.restoration.IsIDHeld(t.Id) || s.restoration.HasSourceReached(s.getSourceExpiryTime(t))
+	return s.restoration.IsEndpointHeld(endpoint) || s.restoration.IsIDHeld(t.Id)
 }
 
 func (s *State) holdRequest(t *Transaction, pending *enginepb.PendingOperation) {
@@ -78,9 +53,7 @@ func (s *State) holdRequest(t *Transaction, pending *enginepb.PendingOperation) 
 	if earlier := t.findRestoreHold(); earlier != nil {
 		hold.DeadlineDelay = earlier.DeadlineDelay
 	}
-	// An exact restore knows that a request without an attempt has not left.
-	isUnsent := s.repeatsSourceAbort(t) && !pending.Claimed && !pending.Fetch.MayBeProcessed && !s.restoration.IsEndpointHeld(pending.Endpoint)
-	pending.Claimed, pending.Fetch.MayBeProcessed, pending.Fetch.Hold = false, !isUnsent, hold
+	pending.Claimed, pending.Fetch.MayBeProcessed, pending.Fetch.Hold = false, true, hold
 	s.scheduleSourceAbort(t)
 }
 
@@ -139,7 +112,11 @@ func (s *State) HoldUnrepeatableRequests() {
 			s.holdRequest(t, pending)
 			pending.Fetch.Hold.Detail = inDoubtDetail
 		} else if s.restoration.HasSourceAborted(t.Id) && !pending.Fetch.IsReadOnly {
+			isUnsent := s.repeatsSourceAbort(t) && !IsUnresolved(pending)
 			s.holdRequest(t, pending)
+			if isUnsent {
+				deferRequest(pending)
+			}
 		}
 	})
 }
@@ -168,28 +145,38 @@ func (s *State) endRestoreHold(t *Transaction, pending *enginepb.PendingOperatio
 	return pending.Fetch.FirstSendTime != 0 && !s.isInDoubt(pending)
 }
 
-// A cancellation lets a program issue held requests, because the source may have sent them before it. One that the
-// operator declares unsent is deferred: it keeps its Hold without MayBeProcessed, so that it does not leave while another
-// request delays the abort.
+// A request that is known to be unsent is deferred while its transaction may not send: it keeps its Hold without MayBeProcessed. So is one
+// that the operator declares unsent during a cancellation, so that it does not leave while another request delays the abort.
 
 func isDeferred(pending *enginepb.PendingOperation) bool {
 	return isHeldByRestore(pending) && !pending.Fetch.MayBeProcessed
 }
 
+func deferRequest(pending *enginepb.PendingOperation) {
+	pending.Fetch.MayBeProcessed, pending.Fetch.FirstSendTime, pending.Fetch.Hold.Detail = false, 0, deferredDetail
+}
+
 // sendHeldRequest applies RESOLUTION_ACTION_SEND.
 func (s *State) sendHeldRequest(t *Transaction, pending *enginepb.PendingOperation) {
-	if isRetry := s.endRestoreHold(t, pending, true); !isRetry && isHeldByRestore(pending) && t.Cancellation != nil {
-		pending.Fetch.MayBeProcessed, pending.Fetch.FirstSendTime = false, 0
-	} else {
+	switch isRetry := s.endRestoreHold(t, pending, true); {
+	case !isHeldByRestore(pending) || s.maySend(t) && (isRetry || t.Cancellation == nil):
 		s.resendRequest(t, pending, isRetry)
+	case isRetry:
+		pending.Fetch.Hold.AwaitsConfirmation = true
+	default:
+		deferRequest(pending)
 	}
 }
 
-// sendDeferredRequests is called when the cancellation of t has ended.
+// sendDeferredRequests requires that t has no cancellation.
 func (s *State) sendDeferredRequests(t *Transaction) {
 	for _, pending := range t.Pending {
-		if isDeferred(pending) && !s.repeatsSourceAbort(t) {
-			s.resendRequest(t, pending, false)
+		if isRetry := pending.Fetch.GetHold().GetAwaitsConfirmation(); (isRetry || isDeferred(pending)) && s.maySend(t) {
+			s.continueDeadline(t, pending)
+			if !isRetry {
+				s.avoidOrphanKey(t, pending)
+			}
+			s.resendRequest(t, pending, isRetry)
 		}
 	}
 }
@@ -218,28 +205,5 @@ func (s *State) suspendDeadline(t *Transaction) bool {
 func (s *State) continueDeadline(t *Transaction, pending *enginepb.PendingOperation) {
 	if deadline := s.AddTimerDistance(pending.Fetch.Hold.DeadlineDelay); t.HasDeadline() && deadline > t.GetDeadline() {
 		s.moveDeadline(t, deadline)
-	}
-}
-
-// importRestoreHolds treats a restore of format version 2 to 4 as unfinished while a transaction is open that its source
-// may have run. The policies of those versions have no equivalent, so the operator must release each endpoint.
-func (s *State) importRestoreHolds(t *Transaction, row *exportpb.Transaction) {
-	if s.Root.Restoration == nil {
-		return
-	}
-	// Format version 5 exports only the deadline that a hold has moved. The hold began after the timers had stopped.
-	if hold := t.findRestoreHold(); hold != nil && row.EarliestDeadline == 0 && len(s.Root.Restoration.HeldEndpoints) > 0 {
-		if earliest := s.Root.Restoration.BackupTime + hold.DeadlineDelay; t.HasDeadline() && earliest < t.GetDeadline() {
-			t.DeadlineExtensions = []*enginepb.DeadlineExtension{{PreviousDeadline: earliest, WasOverdueAfterRestore: true}}
-		}
-	}
-	if !row.MayHaveRunInSource {
-		return
-	}
-	s.restoration.HoldNewEndpoints(nil, s.Root.Configuration)
-	for _, pending := range t.Pending {
-		if IsFetch(pending) {
-			s.holdSourceRequest(t, pending)
-		}
 	}
 }

@@ -59,7 +59,6 @@ func (s *State) removeTransaction(t *Transaction) {
 	}
 	if t.IsHeld() {
 		s.catalog.GetDeployment(t.Deployment).HeldTransactionCount--
-		s.quarantined.Delete(t.Number)
 	}
 	s.deleteTransaction(t)
 	s.ended.addTransaction(t)

@@ -46,9 +46,9 @@ type State struct {
 	participant Participant
 	report      *TransactionReport
 
-	// transactions is keyed by number. leaderWork, claimed and quarantined have such numbers.
-	transactions                     tables.RecordTable[Transaction, *Transaction]
-	leaderWork, claimed, quarantined tables.Set[uint64]
+	// transactions is keyed by number. leaderWork and claimed have such numbers.
+	transactions        tables.RecordTable[Transaction, *Transaction]
+	leaderWork, claimed tables.Set[uint64]
 	// stalled has the numbers of the transactions that a move has kept from the leader.
 	stalled tables.Set[uint64]
 
@@ -129,7 +129,6 @@ func NewState(config Config, registry *tables.Registry) *State {
 	registry.AddCached("home.transactions", &s.transactions)
 	registry.AddCached("home.leaderWork", &s.leaderWork)
 	registry.AddCached("home.claimed", &s.claimed)
-	registry.AddStored("home.quarantined", &s.quarantined)
 	registry.AddStored("home.stalled", &s.stalled)
 	return s
 }

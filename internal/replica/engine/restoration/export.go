@@ -14,7 +14,7 @@ func (s *State) ExportRestorations() (rows []*exportpb.Restoration) {
 	for _, r := range s.getRestorations() {
 		row := &exportpb.Restoration{
 			BackupId: r.BackupId, BackupTime: r.BackupTime, TimerLead: r.TimerLead, CutTime: r.CutTime, HistorySequence: r.HistorySequence,
-			ResumptionTime: r.ResumptionTime, OriginClusterId: new(r.OriginClusterId), IsExact: r.IsExact, SourceStopTime: r.SourceStopTime,
+			ResumptionTime: r.ResumptionTime, OriginClusterId: r.OriginClusterId, IsExact: r.IsExact,
 		}
 		for _, held := range r.HeldEndpoints {
 			row.HeldEndpoints = append(row.HeldEndpoints, &exportpb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime, IsReconciled: held.IsReconciled})
@@ -40,25 +40,19 @@ func (s *State) ExportRestoreItems(e *core.Exporter) {
 	}
 }
 
-// ImportRestorations must follow the import of the configuration.
+// ImportRestorations adds the rows of ExportRestorations.
 func (s *State) ImportRestorations(rows []*exportpb.Restoration) {
 	for _, row := range rows {
-		s.Root.Restoration = &enginepb.Restoration{
+		restoration := &enginepb.Restoration{
 			BackupId: row.BackupId, BackupTime: row.BackupTime, HistorySequence: row.HistorySequence, Predecessors: s.ListRestorations(),
-			IsExact: row.IsExact, SourceStopTime: row.SourceStopTime, CutTime: cmp.Or(row.CutTime, row.BackupTime), TimerLead: row.TimerLead,
+			IsExact: row.IsExact, CutTime: cmp.Or(row.CutTime, row.BackupTime), TimerLead: row.TimerLead,
+			ResumptionTime: row.ResumptionTime, OriginClusterId: row.OriginClusterId,
 		}
-		if restoration := s.Root.Restoration; row.OriginClusterId != nil {
-			restoration.ResumptionTime, restoration.OriginClusterId = row.ResumptionTime, *row.OriginClusterId
-			for _, held := range row.HeldEndpoints {
-				restoration.HeldEndpoints = append(restoration.HeldEndpoints,
-					&enginepb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime, IsReconciled: held.IsReconciled})
-			}
-		} else if !row.HoldsTimers {
-			s.Root.Restoration.ResumptionTime = row.BackupTime // The timers of format versions 2 to 4 never lag once they run.
+		for _, held := range row.HeldEndpoints {
+			restoration.HeldEndpoints = append(restoration.HeldEndpoints,
+				&enginepb.HeldEndpoint{Name: held.Name, BackupTime: held.BackupTime, IsReconciled: held.IsReconciled})
 		}
-	}
-	if len(rows) > 0 && rows[len(rows)-1].HoldsTimers {
-		s.HoldNewEndpoints(nil, s.Root.Configuration)
+		s.Root.Restoration = restoration
 	}
 }
 
@@ -74,9 +68,5 @@ func (s *State) AdoptRestorations(rows []*exportpb.Restoration) {
 			row.HistorySequence = 0
 		}
 		s.ImportRestorations(rows)
-	}
-	// A group that was restored before its first shard lacks the earlier restores.
-	for _, row := range rows {
-		s.Root.Restoration.SourceStopTime = max(s.Root.Restoration.SourceStopTime, row.SourceStopTime)
 	}
 }

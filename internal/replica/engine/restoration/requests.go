@@ -37,7 +37,7 @@ func (s *State) RecordAnsweredKeys(keys []string) {
 	}
 }
 
-// UpdateSourceRequests records the orphans, the held IDs and the source's stop time of update.
+// UpdateSourceRequests records the orphans and the held IDs of update.
 func (s *State) UpdateSourceRequests(update *enginepb.RestoreUpdate) {
 	for _, orphan := range update.Orphans {
 		s.orphans.Insert(newTextItem(orphan.IdempotencyKey, orphan.BodyHash))
@@ -45,8 +45,6 @@ func (s *State) UpdateSourceRequests(update *enginepb.RestoreUpdate) {
 	for _, id := range update.HeldIds {
 		s.heldIDs.Insert(newTextItem(id, 0))
 	}
-	// The source cannot have stopped in the future, and such a time would hold the requests of new transactions.
-	s.Root.Restoration.SourceStopTime = max(s.Root.Restoration.SourceStopTime, min(update.SourceStopTime, s.Root.Time))
 	if update.EndsReconciliation && len(s.Root.Restoration.HeldEndpoints) == 0 {
 		s.sourceRequests.Clear()
 	}
@@ -69,7 +67,12 @@ func (s *State) FindSourceRequests(keys []string) (requests []*enginepb.SourceRe
 
 // IsIDHeld reports whether the requests of a transaction stay held after the release of their endpoints.
 func (s *State) IsIDHeld(id string) bool {
-	return s.heldIDs.GetCount() > 0 && len(listBodyHashes(&s.heldIDs, id)) > 0 || s.HasSourceAborted(id)
+	return s.heldIDs.GetCount() > 0 && len(listBodyHashes(&s.heldIDs, id)) > 0 || s.awaitsDecisionOnAbort(id)
+}
+
+func (s *State) awaitsDecisionOnAbort(id string) bool {
+	abort, isAborted := s.FindSourceAbort(id)
+	return isAborted && abort.ErrorCode == ""
 }
 
 // AddSourceRequest records that the operator has accounted for a request.

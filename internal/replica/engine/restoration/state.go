@@ -1,13 +1,15 @@
 // Package restoration has what a restored group knows about its source cluster.
 //
 // The source ran on after its backup, and nothing in the backup tells what it sent. So a restored group infers nothing: it holds
-// every endpoint with effects and stops its timers until the operator's RestoreUpdates end that. Only an archive can prove
-// that the source sent nothing more. Such an exact restore holds no endpoint.
+// every endpoint with effects and stops its timers until the operator's RestoreUpdates end that, and its transactions wait for
+// their clients' Confirmations. Only an archive can prove that the source sent and aborted nothing more. Such an exact restore
+// holds no endpoint, and needs no confirmation.
 //
 // Invariants:
 //   - Restoration.held_endpoints is sorted by name.
-//   - The orphans, held IDs and the source's stop time are in every group and for good, so a shard can move without them.
-//     So are the source's aborts, except that an operator's release deletes one in its transaction's home, and in each later one.
+//   - The orphans and held IDs are in every group and for good, so a shard can move without them. So are the source's aborts,
+//     except that an operator can delete one in its transaction's home, and so in each later one.
+//   - Each unconfirmed ID is open or reserved in this group.
 package restoration
 
 import (
@@ -32,8 +34,10 @@ type State struct {
 	orphans tables.Set[hashedText]
 	// heldIDs has transaction IDs, without a bodyHash.
 	heldIDs tables.Set[hashedText]
-	// sourceAborts has transaction IDs, with SourceAbort.StageCount as the bodyHash.
+	// sourceAborts has transaction IDs, with the rest of each SourceAbort in the bodyHash.
 	sourceAborts tables.Set[hashedText]
+	// earlyConfirmations has the IDs that were confirmed while they were not open.
+	unconfirmedIDs, earlyConfirmations tables.Set[hashedID]
 }
 
 // hashedText has the 128-bit hash of an idempotency key or a transaction ID.
@@ -52,6 +56,8 @@ func NewState(config Config, registry *tables.Registry) *State {
 	registry.AddStored("restoration.orphans", &s.orphans)
 	registry.AddStored("restoration.heldIDs", &s.heldIDs)
 	registry.AddStored("restoration.sourceAborts", &s.sourceAborts)
+	registry.AddStored("restoration.unconfirmedIDs", &s.unconfirmedIDs)
+	registry.AddStored("restoration.earlyConfirmations", &s.earlyConfirmations)
 	return s
 }
 

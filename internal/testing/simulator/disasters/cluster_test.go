@@ -54,6 +54,8 @@ type cluster struct {
 	// store is nil without an archive.
 	store      *store
 	timelineID string
+	// Unless withholdsConfirmations is set, the clients confirm each transaction that they have not seen abort, after a random delay.
+	withholdsConfirmations bool
 }
 
 type group struct {
@@ -130,8 +132,6 @@ func (c *cluster) startAfter(source *cluster) *cluster {
 	return c
 }
 
-func (c *cluster) getSourceStopTime() time.Time { return time.UnixMicro(c.source.time) }
-
 func (c *cluster) restoreCluster() *cluster { return c.createBackup().startAfter(c) }
 
 func (c *cluster) encodeValue(value any) []byte {
@@ -190,7 +190,7 @@ func (c *cluster) runRound() (hasWork bool) {
 			continue
 		}
 		hasChunks, hasTransactions := c.proposeChunks(index), c.proposeLeaderWork(g)
-		hasWork = hasWork || hasChunks || hasTransactions || g.next.SizeVT() > 0 || g.HasBacklog() || g.HasDueTimer(c.time)
+		hasWork = c.proposeConfirmations(g) || hasWork || hasChunks || hasTransactions || g.next.SizeVT() > 0 || g.HasBacklog() || g.HasDueTimer(c.time)
 		c.applyNext(g)
 	}
 	return hasWork
@@ -217,6 +217,34 @@ func (c *cluster) advanceTime(duration time.Duration) {
 	for _, g := range c.groups {
 		testkit.RequireNoError(c, g.CheckInvariants())
 	}
+}
+
+// hasClientSeenAbort reports whether any earlier cluster has reported an abort of id.
+func (c *cluster) hasClientSeenAbort(id string) bool {
+	return c.source != nil && (c.source.outcomes[id] != open && c.source.outcomes[id] != committed || c.source.hasClientSeenAbort(id))
+}
+
+func (g *group) listUnconfirmedIDs() []string {
+	ids, shard := g.ListUnconfirmedIDs(0)
+	for shard != 0 {
+		var page []string
+		page, shard = g.ListUnconfirmedIDs(shard)
+		ids = append(ids, page...)
+	}
+	return ids
+}
+
+func (c *cluster) proposeConfirmations(g *group) (hasWork bool) {
+	for _, id := range g.listUnconfirmedIDs() {
+		if c.withholdsConfirmations || c.hasClientSeenAbort(id) {
+			continue
+		}
+		hasWork = true
+		if c.random == nil || c.random.IntN(10) == 0 {
+			g.next.Confirmations = append(g.next.Confirmations, &enginepb.Confirmation{TransactionId: id})
+		}
+	}
+	return hasWork
 }
 
 func (c *cluster) proposeDeadlockVictims() {

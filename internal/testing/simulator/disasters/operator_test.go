@@ -107,7 +107,7 @@ func (o *operator) WaitForProgress(context.Context) error {
 
 func (o *operator) releaseBank() (result reconcile.Result, err error) {
 	for err = errInterrupted; errors.Is(err, errInterrupted); {
-		result, err = reconcile.Release(o.Context(), o, bankName, o.list, o.getSourceStopTime())
+		result, err = reconcile.Release(o.Context(), o, bankName, o.list)
 	}
 	if len(result.Orphans) == 0 {
 		testkit.RequireNoError(o, err)
@@ -137,8 +137,7 @@ func (o *operator) decideRequests() (orphans []reconcile.ProcessedRequest, hasPr
 	for _, held := range result.Held {
 		if listed := o.findUnbookedRequest(getJob(o.T, held.Body), result.Orphans); listed != nil {
 			listed.AssignTo, listed.Dismiss, hasProgress = held.Key, false, true
-		} else if hasExpired := held.ExpiryTimeMicros != 0 && held.ExpiryTimeMicros <= o.source.time; held.IsInDoubt || held.HasHeldId ||
-			hasExpired && o.source.outcomes[held.TransactionId] == open {
+		} else if held.IsInDoubt || held.HasHeldId {
 			o.resolveRequest(&reprisev1.Resolution{TransactionId: held.TransactionId, Key: held.Key, Attempt: held.Attempt, Action: "send"})
 			hasProgress = true
 		}

@@ -249,7 +249,7 @@ func TestReleaseRefusesAContradictoryList(t *testing.T) {
 		"with different replies": {first, {Key: first.Key, Body: first.Body, Reply: second.Reply}},
 		"both belong to":         {first, {Key: second.Key, Reply: second.Reply, AssignTo: first.Key}},
 	} {
-		if _, err := reconcile.Release(t.Context(), o, bankName, list, o.getSourceStopTime()); !strings.Contains(fmt.Sprint(err), expected) {
+		if _, err := reconcile.Release(t.Context(), o, bankName, list); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("the error is %v, expected %q", err, expected)
 		}
 	}
