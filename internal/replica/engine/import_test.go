@@ -5,10 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
-	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 

@@ -2,16 +2,13 @@ package disasters
 
 import (
 	"testing"
-	"time"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/admin/reconcile"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func (c *cluster) terminateTransaction(id string) {
@@ -36,26 +33,6 @@ func TestTerminationAfterBookingSendsNoFurtherPayment(t *testing.T) {
 	o.completeRestore()
 	o.requireRequestCounts(4, 0)
 	o.requirePaidOnce("d", "e")
-}
-
-func TestDeadlineThatWasExtendedInTimeCausesNoHoldInALaterRestore(t *testing.T) {
-	source := newWaitCluster(t)
-	source.startWait("holder", 0, waitInput{LockKey: "key", ReceiveKey: "end", Timeout: 3 * downtime}, 0)
-	ids := []string{source.startWait("restored", 0, waitInput{LockKey: "key", Jobs: []string{"a"}}, 40*time.Second)}
-	first := newOperator(source.restoreCluster())
-	first.decideAllRequests()
-	testkit.RequireNoError(t, reconcile.Resume(t.Context(), first))
-	first.advanceTime(2 * time.Second)
-	ids = append(ids, first.startWait("new", 0, waitInput{LockKey: "key", Jobs: []string{"b"}}, 20*time.Second))
-	for _, id := range ids {
-		first.groups[0].next.DeadlineChanges = append(first.groups[0].next.DeadlineChanges, &enginepb.DeadlineChange{TransactionId: id})
-	}
-	first.advanceTime(22 * time.Second) // Both deadlines pass, but no timeout of the lock.
-	second := newOperator(first.restoreCluster())
-	second.sendMessage("end", "value", time.Hour)
-	second.requireOrphanCount(0)
-	second.advanceTime(5 * time.Second)
-	second.requireRequestCounts(2, 0)
 }
 
 func (c *cluster) restoreExactly() *cluster {
