@@ -20,11 +20,14 @@ type WatchOptions struct {
 	Cursors []uint64
 	// FromLatest skips the outcomes that precede each group's stream. It excludes Cursors.
 	FromLatest bool
+	// SelectGroup, if not nil, reports whether to follow a group, so that several consumers can divide them. It must select one
+	// of the present groups, and may be called concurrently.
+	SelectGroup func(group int) bool
 	// IncludeAudit sets Transaction.Audit.
 	IncludeAudit bool
 	// IncludeHeartbeats also delivers the empty batch that a group sends after each second without an outcome.
 	IncludeHeartbeats bool
-	// OnEstablished, if not nil, is called once, when the first batch of every group has been processed.
+	// OnEstablished, if not nil, is called once, when the first batch of every selected group has been processed.
 	// Even with FromLatest, the outcome of each transaction that is started afterwards is delivered.
 	OnEstablished func()
 }
@@ -71,6 +74,17 @@ func (c *Client) WatchOutcomes(ctx context.Context, options WatchOptions, callba
 	cursors := make([]uint64, max(groupCount, len(options.Cursors)))
 	copy(cursors, options.Cursors)
 
+	isSelected := func(group int) bool { return options.SelectGroup == nil || options.SelectGroup(group) }
+	var selectedCount int64
+	for group := range cursors {
+		if isSelected(group) {
+			selectedCount++
+		}
+	}
+	if selectedCount == 0 {
+		return newError(validation.NewError("SelectGroup", "selects none of %d groups", len(cursors)), nil)
+	}
+
 	streams, ctx := errgroup.WithContext(ctx)
 	var streamCount, establishedCount atomic.Int64
 	var startStreams func(groupCount int)
@@ -93,22 +107,25 @@ func (c *Client) WatchOutcomes(ctx context.Context, options WatchOptions, callba
 			request.Cursor, request.FromLatest = cursors[group], options.FromLatest
 		}
 		return c.watchGroup(ctx, request, options.IncludeHeartbeats, handleBatch, func() {
-			if !isAdded && establishedCount.Add(1) == int64(len(cursors)) && options.OnEstablished != nil {
+			if !isAdded && establishedCount.Add(1) == selectedCount && options.OnEstablished != nil {
 				options.OnEstablished()
 			}
 		})
 	}
 	startStreams = func(groupCount int) {
 		for group := streamCount.Load(); group < int64(groupCount); group = streamCount.Load() {
-			if streamCount.CompareAndSwap(group, group+1) {
+			if streamCount.CompareAndSwap(group, group+1) && isSelected(int(group)) {
 				// The first batches can announce groups that were retired before the call.
-				failsIfRetired := hasPosition || establishedCount.Load() == int64(len(cursors))
+				failsIfRetired := hasPosition || establishedCount.Load() == selectedCount
 				streams.Go(func() error { return runStream(int(group), failsIfRetired) })
 			}
 		}
 	}
 	startStreams(len(cursors))
-	return streams.Wait() // The stream of group 0 has no final batch.
+	if err := streams.Wait(); err != nil { // The stream of group 0 has no final batch.
+		return err
+	}
+	return newError(reprisev1.NewError(rpc.FailedPrecondition, "each group that SelectGroup selects was removed"), nil)
 }
 
 func (c *Client) watchGroup(ctx context.Context, request *reprisev1.StreamOutcomesRequest, includeHeartbeats bool, callback func(OutcomeBatch) error, onEstablished func()) error {

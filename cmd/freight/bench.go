@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -47,9 +48,11 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&precisionPercent, "precision-percent", benchPrecisionPercent, "end the search when a failing rate is this close to a passing one")
 	flags.Var(durationtext.NewFlag(&config.MaxP99, benchMaxP99), "max-p99", "highest p99 from ready to commit that passes")
 	flags.StringVar(&config.OutputDirectory, "out", "", "keep the output files in this `directory`")
+	flags.BoolVar(&config.IsSummaryOnly, "summary-only", false, "write only summary.json to --out")
 	flags.IntVar(&config.Workload.LoadRate, "load-rate", 0, "contracts per second in the load phase (default: as fast as the cluster accepts)")
 	flags.IntVar(&config.HistoryCount, "history", 0, "transactions to finish before the load, as deposits")
 	environment := addEnvironmentFlags(flags)
+	environment.addShardFlag(flags, "generate and play only part `INDEX/COUNT` of the load, and check it jointly with the other players")
 	addWorkloadFlags(flags, &config.Workload)
 	addScenarioFlags(flags, &config.Workload)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -69,6 +72,7 @@ func newBenchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		config.SharedFlags = listSharedFlags(flags)
 		if err := config.Validate(); err != nil {
 			return err
 		}
@@ -92,6 +96,17 @@ func newBenchCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+// listSharedFlags returns the values of the flags that must be equal for all players of one load.
+func listSharedFlags(flags *pflag.FlagSet) (values []string) {
+	ownFlags := []string{"shard", "out", "summary-only", "cluster", "ca", "token", "token-file"}
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if !slices.Contains(ownFlags, flag.Name) {
+			values = append(values, fmt.Sprintf("--%s=%s", flag.Name, flag.Value))
+		}
+	})
+	return values
 }
 
 // applyCaseDefaults replaces the defaults of the flags that were not given.

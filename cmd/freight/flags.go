@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/durationtext"
 	"github.com/gendry-freight/reprise/internal/freight/generator"
 	"github.com/gendry-freight/reprise/internal/freight/runner"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -88,6 +89,13 @@ func addEnvironmentFlags(flags *pflag.FlagSet) *environmentFlags {
 	addFeedBehaviorFlags(e.feedFlags, feedFlagPrefix)
 	flags.AddFlagSet(e.feedFlags)
 	return e
+}
+
+func (e *environmentFlags) addShardFlag(flags *pflag.FlagSet, usage string) {
+	flags.Func("shard", usage, func(text string) (err error) {
+		e.options.Shard, err = trace.ParseShard(text)
+		return err
+	})
 }
 
 // parseSetting sets the field of settings that text names. Starting the cluster validates the range.

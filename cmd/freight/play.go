@@ -23,10 +23,7 @@ func newPlayCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar(&outputDirectory, "out", "", "`directory` for the output files (required)")
 	environment := addEnvironmentFlags(flags)
-	flags.Func("shard", "play only part `INDEX/COUNT` of the trace, together with the other players", func(text string) (err error) {
-		environment.options.Shard, err = trace.ParseShard(text)
-		return err
-	})
+	environment.addShardFlag(flags, "play only part `INDEX/COUNT` of the trace, together with the other players")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options, err := environment.getOptions()
 		if err != nil {

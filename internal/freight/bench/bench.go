@@ -27,7 +27,7 @@ const (
 	maxCapacity      = 1_000_000
 	resultVersion    = 2
 	progressInterval = 5 * time.Second
-	// maxLoadOutstanding limits the unanswered starts of the load.
+	// maxLoadOutstanding limits the unanswered starts of the load, of all players together.
 	maxLoadOutstanding = 1 << 18
 )
 
@@ -54,10 +54,16 @@ type Config struct {
 	DrainTimeout time.Duration
 	// OutputDirectory, if not empty, keeps the output files.
 	OutputDirectory string
+	IsSummaryOnly   bool
+	// SharedFlags are the flags that the players of Environment.Shard must agree on.
+	SharedFlags []string
 }
 
 // Validate checks the configuration. Its errors use the names of the command-line flags.
 func (c *Config) Validate() error {
+	if c.Environment.Shard.Count > 1 && len(c.Cases) > 0 {
+		return errors.New("--case does not apply with --shard; use --wake, --deadline-burst or --event")
+	}
 	for _, name := range c.Cases {
 		if err := c.validateCase(name); err != nil {
 			return err
@@ -124,10 +130,13 @@ type Result struct {
 	// AttestedByAllPercent and StealSeconds are those of the trial's summary.
 	AttestedByAllPercent *float64    `json:"attested_by_all_percent"`
 	StealSeconds         float64     `json:"steal_cpu_s"`
+	ReadP50              trace.Time  `json:"read_p50_ms"`
 	ReadP99              trace.Time  `json:"read_p99_ms"`
 	PlayerCPUPerContract float64     `json:"player_cpu_us_per_contract"`
 	FeedCPUPerContract   float64     `json:"feed_cpu_us_per_contract"`
 	DiskBytes            int64       `json:"disk_bytes"`
+	PlayerCount          int         `json:"players"`
+	MaxSendDelay         trace.Time  `json:"max_send_delay_ms"`
 	Case                 *CaseResult `json:"case,omitzero"`
 }
 
@@ -143,7 +152,16 @@ type benchmark struct {
 }
 
 // Run runs the benchmark. A wrong answer at any rate is an error.
-func Run(ctx context.Context, config Config) (Result, error) {
+func Run(ctx context.Context, config Config) (result Result, err error) {
+	err = config.Environment.RunWithPeers(ctx, config.SharedFlags, func(ctx context.Context, options runner.Options) (err error) {
+		config.Environment = options
+		result, err = runTrials(ctx, config)
+		return err
+	})
+	return result, err
+}
+
+func runTrials(ctx context.Context, config Config) (Result, error) {
 	b := &benchmark{Config: config, capacities: map[bool]int{}}
 	defer b.stopCluster()
 	if len(config.Cases) > 0 {
@@ -206,11 +224,13 @@ func (b *benchmark) startCluster(ctx context.Context) (load *runner.RunConfig, e
 		return nil, err
 	}
 	b.sequence = b.environment.NewSequence()
-	if err := b.environment.FillHistory(ctx, b.Workload.Prefix+"history-", b.HistoryCount); err != nil {
-		return nil, err
+	if b.Environment.Shard.Index == 0 {
+		if err := b.environment.FillHistory(ctx, b.Workload.Prefix+"history-", b.HistoryCount); err != nil {
+			return nil, err
+		}
 	}
 	load = b.newRunConfig("load")
-	load.MaxOutstanding = maxLoadOutstanding
+	load.MaxOutstanding = maxLoadOutstanding / max(1, b.Environment.Shard.Count)
 	return load, b.sequence.GenerateTrace(ctx, b.Workload.GetLoadOptions(), load)
 }
 
@@ -222,7 +242,7 @@ func (b *benchmark) loadCluster(ctx context.Context, load *runner.RunConfig) err
 		return err
 	}
 	if !loaded.Passed {
-		return errors.New("the loaded contracts failed:\n" + loaded.FormatText())
+		return &runner.FailedRunError{Description: "the loaded contracts", Summary: loaded}
 	}
 	if initialBytes > 0 {
 		growth := b.measureLiveHeap(ctx) - initialBytes
@@ -262,7 +282,7 @@ func (b *benchmark) runTrial(ctx context.Context, workload generator.Options, co
 		return Result{}, err
 	}
 	if trial.Error != "" || trial.Check.HasWrongAnswer() {
-		return Result{}, fmt.Errorf("the trial at %d contracts/s failed:\n%s", rate, trial.FormatText())
+		return Result{}, &runner.FailedRunError{Description: fmt.Sprintf("the trial at %d contracts/s", rate), Summary: trial}
 	}
 	result := b.newResult(&workload, trial)
 	b.Environment.Logf("%strial %d: %d contracts/s, p99 %s, passed: %v", trial.FormatText(), b.trialCount, rate, summary.FormatLatency(result.P99), result.Passed)
@@ -280,13 +300,13 @@ func (b *benchmark) newResult(workload *generator.Options, trial *summary.Summar
 		CPUPerContract: trial.CPU.Cluster, PeakMemoryBytes: trial.Memory.PeakBytes,
 		GroupCount: b.environment.GetGroupCount(), SuspendedCount: b.Workload.Suspended, DurationSeconds: workload.Duration.Seconds(),
 		AttestedByAllPercent: trial.AttestedByAllPercent, StealSeconds: trial.StealSeconds,
-		ReadP99: trial.Latency.Read.P99, PlayerCPUPerContract: trial.CPU.Player, FeedCPUPerContract: trial.CPU.Feed,
-		DiskBytes: trial.DiskBytes, BytesPerSuspended: b.bytesPerSuspended,
+		ReadP50: trial.Latency.Read.P50, ReadP99: trial.Latency.Read.P99, PlayerCPUPerContract: trial.CPU.Player, FeedCPUPerContract: trial.CPU.Feed,
+		DiskBytes: trial.DiskBytes, BytesPerSuspended: b.bytesPerSuspended, PlayerCount: trial.PlayerCount, MaxSendDelay: trial.MaxSendDelay,
 	}
 }
 
 func (b *benchmark) newRunConfig(subdirectory string) *runner.RunConfig {
-	config := &runner.RunConfig{DrainTimeout: b.DrainTimeout, ProgressInterval: progressInterval}
+	config := &runner.RunConfig{DrainTimeout: b.DrainTimeout, ProgressInterval: progressInterval, IsSummaryOnly: b.IsSummaryOnly}
 	if b.OutputDirectory != "" {
 		config.OutputDirectory = filepath.Join(b.OutputDirectory, subdirectory)
 	}

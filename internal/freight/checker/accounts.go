@@ -12,14 +12,63 @@ type account struct {
 	name    string
 	initial int128
 	final   finalBalance
-	// shipped and carried are the contracts with this shipper, and with this carrier and another shipper.
+	// shipped and carried select the contracts with this shipper, and with this carrier and another shipper, for getSide.
 	shipped, carried []int32
+	getSide          func(position int32, isShipper bool) contractSide
 	reads            []accountRead
 }
 
+// contractSide is all that the check of an account needs to know about one contract. It can come from another player.
+type contractSide struct {
+	Account  int32
+	Contract contractReference
+	Outcome  Outcome
+	// IsUnknown means that the contract may have committed, but has no outcome.
+	IsShipper, IsUnknown, IsReleasePending, IsFetched bool
+	// Change is the effect of the commit on the account.
+	Change, Timestamp, Escrow int64
+	// A time that has not been observed is zero, which is not sent. FinishedAt needs an outcome, and EarliestAt a Change.
+	At, FirstRequestAt, EarliestAt, FinishedAt trace.Time
+}
+
+func (c *Checker) newSide(contractIndex int32, isShipper bool) contractSide {
+	terms, contract := c.index.Contracts.Get(int(contractIndex)), &c.Contracts[contractIndex]
+	side := contractSide{
+		Account: terms.Carrier, Contract: c.newReference(int(contractIndex)), Outcome: contract.Outcome, IsShipper: isShipper,
+		IsUnknown: !contract.Outcome.IsFinal() && terms.TriggerAt != trace.Never, IsReleasePending: contract.isReleasePending,
+	}
+	if contract.Outcome.IsFinal() {
+		side.FinishedAt = contract.FinishedAt
+	}
+	if contract.Outcome == OutcomeCommitted && terms.Shipper != terms.Carrier {
+		// The earliest time is capped so that a commit without a price is reported only once.
+		side.Change, side.Timestamp, side.EarliestAt = contract.payout, contract.timestamp, min(c.getEarliestCommitTime(terms, contract), contract.FinishedAt)
+	}
+	if isShipper {
+		side.Account, side.Change, side.Escrow, side.At = terms.Shipper, -side.Change, terms.Escrow, terms.At
+		if side.IsFetched = contract.firstRequestAt != trace.Never; side.IsFetched {
+			side.FirstRequestAt = contract.firstRequestAt
+		}
+	}
+	return side
+}
+
+// accountRead is the value of one account in one read. It can come from another player.
 type accountRead struct {
-	index   int
-	balance int64
+	Account, Player    int32
+	Index              int
+	Balance, Timestamp int64
+	SentAt, ReceivedAt trace.Time
+}
+
+func (c *Checker) visitAccountReads(visit func(accountRead)) {
+	player := int32(c.Peers.GetShard().Index)
+	for readIndex, read := range c.Reads {
+		scheduled := c.index.Reads.Get(readIndex)
+		for position := scheduled.Start; position < scheduled.End && read.hasBalances; position++ {
+			visit(accountRead{c.index.ReadAccounts[position], player, readIndex, c.readBalances[position], read.timestamp, read.sentAt, read.ReceivedAt})
+		}
+	}
 }
 
 // posting is the effect of one commit on one account. The commit took place between earliestAt and
@@ -36,14 +85,14 @@ type balanceBounds struct {
 	possibleCredits, possibleDebits         timeline
 }
 
-func (c *Checker) checkAccounts(ctx context.Context) {
-	accounts := c.listAccounts()
+// checkAccounts checks those of accounts that belong to the shard.
+func (c *Checker) checkAccounts(ctx context.Context, accounts []account, getSide func(position int32, isShipper bool) contractSide) {
 	// The hottest accounts are neighbors, so a goroutine takes one at a time.
 	parallel.VisitIndexes(len(accounts), 1, func(accountIndex int) {
 		account := accounts[accountIndex]
 		account.name, account.final = c.index.AccountNames.Get(accountIndex), c.balances[accountIndex]
-		account.initial = newTotal(c.index.Balances[accountIndex])
-		if ctx.Err() == nil {
+		account.initial, account.getSide = newTotal(c.index.Balances[accountIndex]), getSide
+		if c.index.Shard.OwnsIndex(accountIndex) && ctx.Err() == nil {
 			c.checkAccount(&account)
 		}
 	})
@@ -64,13 +113,7 @@ func (c *Checker) listAccounts() []account {
 			}
 		}
 	})
-	for readIndex := range c.Reads {
-		scheduled := c.index.Reads.Get(readIndex)
-		for position := scheduled.Start; position < scheduled.End && c.Reads[readIndex].hasBalances; position++ {
-			owner := &accounts[c.index.ReadAccounts[position]]
-			owner.reads = append(owner.reads, accountRead{readIndex, c.readBalances[position]})
-		}
-	}
+	c.visitAccountReads(func(read accountRead) { accounts[read.Account].reads = append(accounts[read.Account].reads, read) })
 	return accounts
 }
 
@@ -96,20 +139,14 @@ func (c *Checker) checkAccount(account *account) {
 // listPostings returns the commits that change the account, or false if an outcome that could is unknown.
 func (c *Checker) listPostings(account *account) (postings []posting, isComplete bool) {
 	postings = make([]posting, 0, len(account.shipped)+len(account.carried))
-	for _, side := range [...]struct {
-		sign      int64
-		contracts []int32
-	}{{-1, account.shipped}, {1, account.carried}} {
-		for _, contractIndex := range side.contracts {
-			terms, contract := c.index.Contracts.Get(int(contractIndex)), &c.Contracts[contractIndex]
-			if !contract.Outcome.IsFinal() && terms.TriggerAt != trace.Never {
+	for kind, positions := range [...][]int32{account.shipped, account.carried} {
+		for _, position := range positions {
+			side := account.getSide(position, kind == 0)
+			if side.IsUnknown {
 				return nil, false
 			}
-			if contract.Outcome == OutcomeCommitted && contract.payout != 0 && terms.Shipper != terms.Carrier {
-				// The earliest time is capped so that a commit without a price is reported only once.
-				earliestAt := min(c.getEarliestCommitTime(terms, contract), contract.FinishedAt)
-				postings = append(postings,
-					posting{side.sign * contract.payout, contract.timestamp, earliestAt, contract.FinishedAt})
+			if side.Change != 0 {
+				postings = append(postings, posting{side.Change, side.Timestamp, side.EarliestAt, side.FinishedAt})
 			}
 		}
 	}
@@ -148,20 +185,19 @@ func newBalanceBounds(initial int128, postings []posting) *balanceBounds {
 // granted one could have had them.
 func (c *Checker) checkReservations(account *account, bounds *balanceBounds) {
 	var suspendedEscrow int128
-	var refused []int
-	for _, contractIndex := range account.shipped {
-		terms, contract := c.index.Contracts.Get(int(contractIndex)), &c.Contracts[contractIndex]
-		switch {
-		case contract.Outcome == OutcomeInsufficientFunds:
-			refused = append(refused, int(contractIndex))
-		case contract.Outcome == OutcomeSuspended:
-			suspendedEscrow = suspendedEscrow.addTotal(newTotal(terms.Escrow))
-		case contract.firstRequestAt != trace.Never:
+	var refused []contractSide
+	for _, position := range account.shipped {
+		switch side := account.getSide(position, true); {
+		case side.Outcome == OutcomeInsufficientFunds:
+			refused = append(refused, side)
+		case side.Outcome == OutcomeSuspended:
+			suspendedEscrow = suspendedEscrow.addTotal(newTotal(side.Escrow))
+		case side.IsFetched:
 			// A contract that was priced before this one started, and committed, has held its payout since.
-			highest := bounds.initial.addTotal(bounds.possibleCredits.sumUntil(contract.firstRequestAt + c.FeedTolerance)).
-				subtractTotal(bounds.possibleDebits.sumBefore(terms.At - 2*c.FeedTolerance))
-			if highest.compareTo(terms.Escrow) < 0 {
-				c.reportContract(RuleBalance, int(contractIndex), "reserved %d, but account %q had at most %v", terms.Escrow, account.name, highest)
+			highest := bounds.initial.addTotal(bounds.possibleCredits.sumUntil(side.FirstRequestAt + c.FeedTolerance + c.PlayerTolerance)).
+				subtractTotal(bounds.possibleDebits.sumBefore(side.At - 2*c.FeedTolerance - c.PlayerTolerance))
+			if highest.compareTo(side.Escrow) < 0 {
+				c.reportReference(RuleBalance, side.Contract, "reserved %d, but account %q had at most %v", side.Escrow, account.name, highest)
 			}
 		}
 	}
@@ -173,14 +209,13 @@ func (c *Checker) checkReservations(account *account, bounds *balanceBounds) {
 		return
 	}
 	claims, releases := c.listClaims(account)
-	for _, contractIndex := range refused {
-		terms, contract := c.index.Contracts.Get(contractIndex), &c.Contracts[contractIndex]
-		sentAt := terms.At - c.PlayerTolerance
+	for _, side := range refused {
+		sentAt := side.At - c.PlayerTolerance
 		lowest := bounds.initial.addTotal(bounds.acknowledgedCredits.sumBefore(sentAt)).addTotal(releases.sumBefore(sentAt)).
-			subtractTotal(claims.sumUntil(contract.FinishedAt + c.PlayerTolerance))
-		if lowest.compareTo(terms.Escrow) >= 0 || terms.Escrow == 0 {
-			c.reportContract(RuleAbort, contractIndex, "aborted with insufficient_funds for escrow %d, but account %q had at least %v free",
-				terms.Escrow, account.name, lowest)
+			subtractTotal(claims.sumUntil(side.FinishedAt + c.PlayerTolerance))
+		if lowest.compareTo(side.Escrow) >= 0 || side.Escrow == 0 {
+			c.reportReference(RuleAbort, side.Contract, "aborted with insufficient_funds for escrow %d, but account %q had at least %v free",
+				side.Escrow, account.name, lowest)
 		}
 	}
 }
@@ -188,17 +223,14 @@ func (c *Checker) checkReservations(account *account, bounds *balanceBounds) {
 // listClaims returns each escrow from the earliest time that it could be held, and the part that
 // returned to the shipper from the time that a client knew it.
 func (c *Checker) listClaims(account *account) (claims, releases timeline) {
-	for _, contractIndex := range account.shipped {
-		terms, contract := c.index.Contracts.Get(int(contractIndex)), &c.Contracts[contractIndex]
-		if contract.Outcome == OutcomeInsufficientFunds {
+	for _, position := range account.shipped {
+		side := account.getSide(position, true)
+		if side.Outcome == OutcomeInsufficientFunds {
 			continue
 		}
-		claims.addAmount(terms.At, terms.Escrow)
-		if released := terms.Escrow; contract.Outcome.IsFinal() && !contract.isReleasePending {
-			if terms.Shipper != terms.Carrier {
-				released -= contract.payout
-			}
-			releases.addAmount(contract.FinishedAt, released)
+		claims.addAmount(side.At, side.Escrow)
+		if side.Outcome.IsFinal() && !side.IsReleasePending {
+			releases.addAmount(side.FinishedAt, side.Escrow+side.Change)
 		}
 	}
 	claims.accumulateAmounts()

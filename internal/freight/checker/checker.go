@@ -23,12 +23,15 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/freight/exchange"
 	"github.com/gendry-freight/reprise/internal/freight/parallel"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
@@ -67,6 +70,8 @@ type Options struct {
 	FeedTolerance trace.Time
 	// PlayerTolerance bounds the difference between the clocks of two players.
 	PlayerTolerance trace.Time
+	// Peers is nil unless the index is one player's part of a population, which all players check at the same time.
+	Peers *exchange.Peers
 }
 
 // Decision is the result of a check.
@@ -86,6 +91,20 @@ func (v *Decision) AddViolation(rule Rule, format string, arguments ...any) {
 	if v.ViolationCounts[rule] <= maxExamplesPerRule {
 		v.Examples = append(v.Examples, string(rule)+": "+fmt.Sprintf(format, arguments...))
 	}
+}
+
+// AddDecision adds the violations that another player has found.
+func (v *Decision) AddDecision(other Decision) {
+	exampleCounts := map[Rule]int{}
+	v.Examples = slices.DeleteFunc(append(v.Examples, other.Examples...), func(example string) bool {
+		rule, _, _ := strings.Cut(example, ":")
+		exampleCounts[Rule(rule)]++
+		return exampleCounts[Rule(rule)] > maxExamplesPerRule
+	})
+	for rule, count := range other.ViolationCounts {
+		v.ViolationCounts[rule] += count
+	}
+	v.Passed, v.IsPartial = v.Passed && other.Passed, v.IsPartial || other.IsPartial
 }
 
 // HasWrongAnswer reports whether any rule other than RuleUnfinished was violated.
@@ -113,7 +132,7 @@ type Result struct {
 	OtherContractIDs []string
 	// AccountGroups holds the owner of each account that has a final balance.
 	AccountGroups []uint16
-	// FinalBalances has the indexes of the accounts. It is complete if the decision passed and is not partial.
+	// FinalBalances has the indexes of the accounts. It has those of the shard if the decision passed.
 	FinalBalances []int64
 }
 
@@ -128,8 +147,10 @@ type Checker struct {
 	readBalances []int64
 	// stripes[index%stripeCount] guards the contract, the read and the account with that index while lines are added.
 	stripes [stripeCount]stripe
-	// resultMutex guards Decision, OutcomeNames and OtherContractIDs. It is locked after a stripe.
+	// resultMutex guards Decision, OutcomeNames, OtherContractIDs and remoteViolations. It is locked after a stripe.
 	resultMutex sync.Mutex
+	// remoteViolations is indexed by player.
+	remoteViolations [][]remoteViolation
 }
 
 // New returns a Checker without observations.
@@ -139,7 +160,7 @@ func New(index *trace.Index, options Options) *Checker {
 		Options: options, index: index,
 		balances: make([]finalBalance, accountCount), readBalances: make([]int64, len(index.ReadAccounts)),
 		Result: Result{
-			Decision:      Decision{Passed: true, IsPartial: index.Shard.Count > 1, ViolationCounts: map[Rule]int{}},
+			Decision:      Decision{Passed: true, IsPartial: index.Shard.Count > 1 && options.Peers == nil, ViolationCounts: map[Rule]int{}},
 			Contracts:     make([]Contract, index.Contracts.Len()),
 			Reads:         slices.Repeat([]Read{{ReceivedAt: trace.Never}}, index.Reads.Len()),
 			OutcomeNames:  slices.Clone(outcomeNames[:]),
@@ -155,7 +176,8 @@ func New(index *trace.Index, options Options) *Checker {
 	return c
 }
 
-// CheckObservations must be called once, after all lines have been added. It fails only if ctx ends.
+// CheckObservations must be called once, after all lines have been added. It fails only if ctx ends or an exchange
+// with Peers fails. The Decision of each player has other violations.
 func (c *Checker) CheckObservations(ctx context.Context) (*Result, error) {
 	parallel.VisitIndexes(len(c.Contracts), contractsPerRange, c.checkContract)
 	c.checkLinesExist()
@@ -163,9 +185,13 @@ func (c *Checker) CheckObservations(ctx context.Context) (*Result, error) {
 		c.FeedRequestCount += c.stripes[index].feedRequestCount
 		c.FailedFeedRequestCount += c.stripes[index].failedFeedRequestCount
 	}
+	if c.Peers != nil {
+		err := c.checkJointly(ctx)
+		return &c.Result, cmp.Or(context.Cause(ctx), err)
+	}
 	parallel.RunTasks(c.checkKeysAreDistinct, func() {
 		if c.index.Shard.Count <= 1 {
-			c.checkAccounts(ctx)
+			c.checkAccounts(ctx, c.listAccounts(), c.newSide)
 		}
 	})
 	return &c.Result, context.Cause(ctx)
@@ -184,7 +210,7 @@ func (c *Checker) reportContract(rule Rule, contractIndex int, format string, ar
 // checkLinesExist covers reads and balances; checkContract covers outcomes.
 func (c *Checker) checkLinesExist() {
 	for readIndex := range c.Reads {
-		if !c.Reads[readIndex].hasLine && c.index.Shard.OwnsIndex(readIndex) {
+		if !c.Reads[readIndex].hasLine && c.index.OwnsRead(readIndex) {
 			c.reportViolation(RuleRecord, "read %d has no line", readIndex)
 		}
 	}

@@ -76,6 +76,7 @@ func checkEditedRun(t *testing.T, options Options, hasTimestamps bool, edits ...
 	for name, text := range files {
 		if !hasTimestamps {
 			text = regexp.MustCompile(`,"timestamp":\d+`).ReplaceAllString(text, "")
+			files[name] = text
 		}
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
@@ -92,6 +93,7 @@ func checkEditedRun(t *testing.T, options Options, hasTimestamps bool, edits ...
 	if err != nil {
 		t.Fatal(err)
 	}
+	requireEqualJointDecisions(t, files, options, result.Decision)
 	return result.Decision
 }
 

@@ -114,28 +114,37 @@ func (c *Checker) canOverflow() bool {
 
 // checkKeysAreDistinct reports contracts that share an idempotency key, and so a quote.
 func (c *Checker) checkKeysAreDistinct() {
-	type keyOwner struct {
-		hash          int64
-		contractIndex int
-	}
 	// Each bucket scans all contracts, so their number trades memory bandwidth for parallel sorts.
 	const bucketCount = 8
 	parallel.VisitIndexes(bucketCount, 1, func(bucket int) {
-		owners := make([]keyOwner, 0, len(c.Contracts)/bucketCount)
-		for contractIndex := range c.Contracts {
-			contract := &c.Contracts[contractIndex]
-			if contract.firstRequestAt != trace.Never && int(contract.keyHash.Lo%bucketCount) == bucket {
-				owners = append(owners, keyOwner{int64(contract.keyHash.Hi), contractIndex})
+		uses := make([]keyUse, 0, len(c.Contracts)/bucketCount)
+		c.visitKeyUses(func(use keyUse) {
+			if int(use.Hash.Lo%bucketCount) == bucket {
+				uses = append(uses, use)
 			}
-		}
-		compact.SortByKey(owners, func(owner *keyOwner) int64 { return owner.hash })
-		for position := 1; position < len(owners); position++ {
-			previous, current := owners[position-1], owners[position]
-			if previous.hash == current.hash &&
-				c.Contracts[previous.contractIndex].keyHash == c.Contracts[current.contractIndex].keyHash {
-				c.reportContract(RuleFetch, current.contractIndex, "has the idempotency key of contract %q",
-					c.index.ContractIDs.Get(previous.contractIndex))
-			}
-		}
+		})
+		c.checkKeyUses(uses)
 	})
+}
+
+func (c *Checker) visitKeyUses(visit func(keyUse)) {
+	for contractIndex := range c.Contracts {
+		if contract := &c.Contracts[contractIndex]; contract.firstRequestAt != trace.Never {
+			visit(keyUse{contract.keyHash, c.newReference(contractIndex)})
+		}
+	}
+}
+
+// checkKeyUses sorts uses.
+func (c *Checker) checkKeyUses(uses []keyUse) {
+	compact.SortByKey(uses, func(use *keyUse) int64 { return int64(use.Hash.Hi) })
+	for position := 1; position < len(uses); position++ {
+		switch previous, current := uses[position-1], uses[position]; {
+		case previous.Hash != current.Hash:
+		case int(previous.Contract.Player) == c.Peers.GetShard().Index:
+			c.reportReference(RuleFetch, current.Contract, "has the idempotency key of contract %q", c.index.ContractIDs.Get(int(previous.Contract.Index)))
+		default:
+			c.reportReference(RuleFetch, current.Contract, "has the idempotency key of a contract of player %d", previous.Contract.Player)
+		}
+	}
 }

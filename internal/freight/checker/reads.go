@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 
@@ -8,22 +9,24 @@ import (
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
-func (c *Checker) reportRead(account *account, observed accountRead, format string, arguments ...any) {
-	read := &c.Reads[observed.index]
-	c.reportViolation(RuleRead, "read %d (sent at %v, received at %v) saw %d in account %q, "+format,
-		append([]any{observed.index, read.sentAt, read.ReceivedAt, observed.balance, account.name}, arguments...)...)
+func (c *Checker) reportRead(account *account, read accountRead, format string, arguments ...any) {
+	name := fmt.Sprint("read ", read.Index)
+	if c.Peers != nil {
+		name += fmt.Sprint(" of player ", read.Player)
+	}
+	c.reportViolation(RuleRead, "%s (sent at %v, received at %v) saw %d in account %q, "+format,
+		append([]any{name, read.SentAt, read.ReceivedAt, read.Balance, account.name}, arguments...)...)
 }
 
 // checkReadBounds uses only the times that players and the feed observed. A read includes every commit
 // that was acknowledged before it was sent, and none that was impossible when it was received.
 func (c *Checker) checkReadBounds(account *account, bounds *balanceBounds) {
-	for _, observed := range account.reads {
-		read := &c.Reads[observed.index]
-		sentAt, receivedAt := read.sentAt-c.PlayerTolerance, read.ReceivedAt+c.PlayerTolerance
+	for _, read := range account.reads {
+		sentAt, receivedAt := read.SentAt-c.PlayerTolerance, read.ReceivedAt+c.PlayerTolerance
 		lowest := bounds.initial.addTotal(bounds.acknowledgedCredits.sumBefore(sentAt)).subtractTotal(bounds.possibleDebits.sumUntil(receivedAt))
 		highest := bounds.initial.addTotal(bounds.possibleCredits.sumUntil(receivedAt)).subtractTotal(bounds.acknowledgedDebits.sumBefore(sentAt))
-		if lowest.compareTo(observed.balance) > 0 || highest.compareTo(observed.balance) < 0 || observed.balance < 0 {
-			c.reportRead(account, observed, "but the commits known by then allow only %v to %v, and nothing negative", lowest, highest)
+		if lowest.compareTo(read.Balance) > 0 || highest.compareTo(read.Balance) < 0 || read.Balance < 0 {
+			c.reportRead(account, read, "but the commits known by then allow only %v to %v, and nothing negative", lowest, highest)
 		}
 	}
 }
@@ -46,8 +49,8 @@ func (c *Checker) checkSnapshots(account *account, postings []posting) {
 		return
 	}
 	compact.SortByKey(postings, func(p *posting) int64 { return p.timestamp })
-	getPrefixLength := func(read *Read) int {
-		return sort.Search(len(postings), func(index int) bool { return postings[index].timestamp > read.timestamp })
+	getPrefixLength := func(read accountRead) int {
+		return sort.Search(len(postings), func(index int) bool { return postings[index].timestamp > read.Timestamp })
 	}
 	snapshots := make([]snapshot, len(postings)+1)
 	snapshots[0].balance, snapshots[len(postings)].supersededAt = account.initial, trace.Never
@@ -56,8 +59,7 @@ func (c *Checker) checkSnapshots(account *account, postings []posting) {
 		snapshots[index+1].balance = snapshots[index].balance.addTotal(newTotal(posting.amount))
 		snapshots[index+1].earliestAt = max(snapshots[index].earliestAt, posting.earliestAt)
 	}
-	for _, observed := range account.reads {
-		read := &c.Reads[observed.index]
+	for _, read := range account.reads {
 		if length := getPrefixLength(read); length > 0 {
 			snapshots[length-1].supersededAt = min(snapshots[length-1].supersededAt, read.ReceivedAt)
 		}
@@ -66,16 +68,15 @@ func (c *Checker) checkSnapshots(account *account, postings []posting) {
 		snapshots[index].supersededAt = min(snapshots[index].supersededAt, snapshots[index+1].supersededAt)
 	}
 
-	for _, observed := range account.reads {
-		read := &c.Reads[observed.index]
+	for _, read := range account.reads {
 		switch seen := snapshots[getPrefixLength(read)]; {
-		case read.timestamp == 0:
-		case seen.balance.compareTo(observed.balance) != 0:
-			c.reportRead(account, observed, "but the commits up to its timestamp %d give %v", read.timestamp, seen.balance)
-		case seen.supersededAt < read.sentAt-c.PlayerTolerance:
-			c.reportRead(account, observed, "which omits a commit that a client knew at %v", seen.supersededAt)
+		case read.Timestamp == 0:
+		case seen.balance.compareTo(read.Balance) != 0:
+			c.reportRead(account, read, "but the commits up to its timestamp %d give %v", read.Timestamp, seen.balance)
+		case seen.supersededAt < read.SentAt-c.PlayerTolerance:
+			c.reportRead(account, read, "which omits a commit that a client knew at %v", seen.supersededAt)
 		case seen.earliestAt > read.ReceivedAt+c.PlayerTolerance:
-			c.reportRead(account, observed, "which includes a commit that was impossible before %v", seen.earliestAt)
+			c.reportRead(account, read, "which includes a commit that was impossible before %v", seen.earliestAt)
 		}
 	}
 }

@@ -30,7 +30,7 @@ type Client struct {
 // NewClient returns a client for the feed at address, which is host:port or the feed's URL.
 func NewClient(address string) *Client {
 	address = strings.TrimSuffix(strings.TrimSuffix(strings.TrimPrefix(address, "http://"), QuotePath), "/")
-	transport := &http.Transport{ResponseHeaderTimeout: controlTimeout, MaxIdleConnsPerHost: getLogReaderCount()}
+	transport := &http.Transport{ResponseHeaderTimeout: controlTimeout, MaxIdleConnsPerHost: max(getLogReaderCount(), 2*trace.MaxShardCount)}
 	return &Client{baseURL: "http://" + address, http: http.Client{Transport: transport}}
 }
 
@@ -95,7 +95,11 @@ func (c *Client) postRequest(ctx context.Context, path string, body any, reply i
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.baseURL+path, bytes.NewReader(encoded))
+	return c.postBytes(ctx, path, encoded, reply)
+}
+
+func (c *Client) postBytes(ctx context.Context, path string, body []byte, reply io.Writer) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.baseURL+path, bytes.NewReader(body))
 	if err != nil {
 		return fmt.Errorf("feed: %w", err)
 	}

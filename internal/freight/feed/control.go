@@ -12,13 +12,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
-// The control API: each path takes a POST with a JSON body.
+// The control API: each path takes a POST. Its body is JSON, except for the mailbox.
 const (
-	statusPath   = "/v1/status"
-	behaviorPath = "/v1/behavior"
-	logRangePath = "/v1/log/range"
-	logBlockPath = "/v1/log/block"
-	barrierPath  = "/v1/barrier"
+	statusPath      = "/v1/status"
+	behaviorPath    = "/v1/behavior"
+	logRangePath    = "/v1/log/range"
+	logBlockPath    = "/v1/log/block"
+	barrierPath     = "/v1/barrier"
+	heartbeatPath   = "/v1/heartbeat"
+	mailboxPutPath  = "/v1/mailbox/put"
+	mailboxTakePath = "/v1/mailbox/take"
 )
 
 // Status describes a running feed.
@@ -59,11 +62,11 @@ func (s *Server) handleControl(request *fasthttp.RequestCtx) error {
 		}
 		return json.MarshalWrite(request, s.log.findBlocks(since))
 	case logBlockPath:
-		var index int
-		if err := json.Unmarshal(request.PostBody(), &index); err != nil {
+		var query blockQuery
+		if err := json.Unmarshal(request.PostBody(), &query); err != nil {
 			return err
 		}
-		block, err := s.log.getBlock(index)
+		block, err := s.log.selectRecords(query)
 		request.Response.SetBodyRaw(block)
 		return err
 	case barrierPath:
@@ -72,6 +75,17 @@ func (s *Server) handleControl(request *fasthttp.RequestCtx) error {
 			return err
 		}
 		return json.MarshalWrite(request, s.barriers.recordPoll(poll, s.getTime()))
+	case heartbeatPath:
+		var heartbeat Heartbeat
+		if err := json.Unmarshal(request.PostBody(), &heartbeat); err != nil {
+			return err
+		}
+		return json.MarshalWrite(request, s.heartbeats.recordHeartbeat(heartbeat, s.getTime()))
+	case mailboxPutPath:
+		return s.mailbox.putFragment(string(request.QueryArgs().Peek(mailboxKeyParameter)), request.PostBody())
+	case mailboxTakePath:
+		request.Response.SetBodyRaw(s.mailbox.takeFragment(string(request.QueryArgs().Peek(mailboxKeyParameter))))
+		return nil
 	}
 	return fmt.Errorf("unknown path %.100q; quotes are at %s", request.Path(), QuotePath)
 }

@@ -215,7 +215,7 @@ func TestLogKeepsRandomIDsInFiftyBytesPerRequest(t *testing.T) {
 	for index := range log.findBlocks(0).End {
 		block, err := log.getBlock(index)
 		testkit.RequireNoError(t, err)
-		testkit.RequireNoError(t, decodeBlock(block, func(line observation.FeedLine) { actual = append(actual, line) }))
+		testkit.RequireNoError(t, decodeBlock(block, func(line observation.FeedLine, _ []byte) { actual = append(actual, line) }))
 		byteCount += len(block)
 	}
 	if !slices.Equal(actual, expected) || byteCount > 50*len(expected) {

@@ -24,7 +24,7 @@ type LogQuery struct {
 }
 
 func (q *LogQuery) selectsLine(line *observation.FeedLine) bool {
-	return line.At >= q.Since && strings.HasPrefix(line.Contract, q.Prefix) && q.Shard.OwnsKey(line.Contract)
+	return line.At >= q.Since && strings.HasPrefix(line.Contract, q.Prefix)
 }
 
 // ReadLog calls visit with the selected requests, a few thousand at a time, concurrently and in any order. It reuses
@@ -56,11 +56,11 @@ func getLogReaderCount() int { return runtime.GOMAXPROCS(0) }
 func (c *Client) appendBlockLines(
 	ctx context.Context, lines []observation.FeedLine, blockIndex int, query *LogQuery,
 ) ([]observation.FeedLine, error) {
-	block := bytes.NewBuffer(make([]byte, 0, maxBlockBytes))
-	if err := c.postRequest(ctx, logBlockPath, blockIndex, block); err != nil {
+	block := bytes.NewBuffer(make([]byte, 0, maxBlockBytes/max(1, query.Shard.Count)))
+	if err := c.postRequest(ctx, logBlockPath, blockQuery{blockIndex, query.Shard}, block); err != nil {
 		return nil, err
 	}
-	err := decodeBlock(block.Bytes(), func(line observation.FeedLine) {
+	err := decodeBlock(block.Bytes(), func(line observation.FeedLine, _ []byte) {
 		if query.selectsLine(&line) {
 			line.At -= query.Origin
 			lines = append(lines, line)

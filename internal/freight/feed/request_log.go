@@ -29,7 +29,8 @@ const (
 var (
 	blockEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
 		zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1))
-	blockDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+	selectionEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true))
+	blockDecoder, _     = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
 )
 
 // requestLog holds all requests in compressed blocks. It is safe for concurrent use.
@@ -101,10 +102,31 @@ func (l *requestLog) getBlock(index int) ([]byte, error) {
 	return blocks[index].getCompressed(), nil
 }
 
+// blockQuery selects the requests of one player from one block.
+type blockQuery struct {
+	Index int         `json:"index"`
+	Shard trace.Shard `json:"shard"`
+}
+
+// selectRecords returns a compressed block. It filters here, because each player would otherwise download the requests of all.
+func (l *requestLog) selectRecords(query blockQuery) ([]byte, error) {
+	block, err := l.getBlock(query.Index)
+	if err != nil || query.Shard.Count <= 1 {
+		return block, err
+	}
+	var selected []byte
+	err = decodeBlock(block, func(line observation.FeedLine, record []byte) {
+		if query.Shard.OwnsKey(line.Contract) {
+			selected = append(selected, record...)
+		}
+	})
+	return selectionEncoder.EncodeAll(selected, nil), err
+}
+
 var errTruncatedRecord = errors.New("the last record is truncated")
 
-// decodeBlock calls visit for each request in a result of getBlock. The strings of a block share their memory.
-func decodeBlock(compressed []byte, visit func(observation.FeedLine)) error {
+// decodeBlock calls visit for each request in a compressed block. The strings of a block share their memory.
+func decodeBlock(compressed []byte, visit func(line observation.FeedLine, record []byte)) error {
 	records, err := blockDecoder.DecodeAll(compressed, nil)
 	if err != nil {
 		return err
@@ -123,7 +145,7 @@ func decodeBlock(compressed []byte, visit func(observation.FeedLine)) error {
 			At: trace.Time(binary.LittleEndian.Uint64(header)), Price: int64(header[8]),
 			HasInvalidSignature: signatureKind(header[9]) != validSignature,
 			IdempotencyKey:      text[keyStart:contractStart], Contract: text[contractStart:offset],
-		})
+		}, records[keyStart-recordHeaderBytes:offset])
 	}
 	return nil
 }

@@ -64,11 +64,13 @@ func (b *Behavior) Validate() error {
 type Server struct {
 	privateKey, forgeryKey *signingKey
 	// startTime is time 0 of the feed's clock.
-	startTime time.Time
-	ledger    ledger
-	log       requestLog
-	barriers  barriers
-	https     atomic.Pointer[HTTPSService]
+	startTime  time.Time
+	ledger     ledger
+	log        requestLog
+	barriers   barriers
+	mailbox    mailbox
+	heartbeats heartbeats
+	https      atomic.Pointer[HTTPSService]
 	// behaviorMutex serializes changes of behavior.
 	behaviorMutex sync.Mutex
 	behavior      atomic.Pointer[Behavior]

@@ -41,9 +41,11 @@ type generator struct {
 	lowBalanceNames compact.StringList
 	// voyages holds the latest voyage of each carrier rank.
 	voyages map[int]voyage
-	// hotAccounts are the accounts of each hot read, of which hotReadCount have been scheduled.
-	hotAccounts  []string
-	hotReadCount int
+	// playerCount is the stride at which this player takes the contracts and the hot reads of the schedule.
+	playerCount int
+	// hotAccounts are the accounts of each hot read, and nextHotRead is the index of this player's next one.
+	hotAccounts []string
+	nextHotRead int
 }
 
 func newGenerator(options Options, start checkpoint, consume func(*trace.Event) error) *generator {
@@ -56,6 +58,7 @@ func newGenerator(options Options, start checkpoint, consume func(*trace.Event) 
 		proofDelay:      trace.NewTime(options.ProofDelay),
 		lowBalanceNames: newNames(options.Prefix+"low-balance-shipper-", lowBalanceShipperCount),
 		voyages:         map[int]voyage{},
+		playerCount:     max(1, options.Shard.Count), nextHotRead: options.Shard.Index,
 	}
 }
 
@@ -86,7 +89,7 @@ func (g *generator) generateTrace() error {
 		g.addEvent(steadyAt+event.At, event)
 	}
 	steadyCount := int(float64(g.Rate)*g.Duration.Seconds() + 0.5)
-	for index := range steadyCount {
+	for index := g.Shard.Index; index < steadyCount; index += g.playerCount {
 		offset := getOffset(index, g.Rate)
 		g.addHotReads(steadyAt, offset)
 		if err := g.advanceTo(steadyAt + offset); err != nil {
@@ -104,7 +107,7 @@ func (g *generator) generateTrace() error {
 }
 
 func (g *generator) emitAccounts() error {
-	account := trace.Event{Operation: trace.OperationAccount, IsInherited: g.hasAccounts}
+	account := trace.Event{Operation: trace.OperationAccount, IsInherited: g.traceCount > 0}
 	for _, class := range []struct {
 		names      compact.StringList
 		getBalance func(rank int) int64
@@ -140,7 +143,7 @@ func (g *generator) emitInheritedContracts() error {
 // settleSuspended adds a proof for each suspended contract, the first one at startAt.
 func (g *generator) settleSuspended(startAt trace.Time) error {
 	for index, serial := range g.suspended {
-		if err := g.advanceTo(startAt + getOffset(index, g.getLoadRate())); err != nil {
+		if err := g.advanceTo(startAt + getOffset(index*g.playerCount, g.getLoadRate())); err != nil {
 			return err
 		}
 		contract, carrier := g.population.deriveContract(serial)
@@ -163,7 +166,10 @@ func (g *generator) generateLoadPhase() (steadyAt trace.Time, err error) {
 	}
 	burstAt := steadyAt + trace.Time(burstOffset.Milliseconds())*trace.Millisecond
 	wakeVoyage := fmt.Sprintf("%sv-wake-%d", g.Prefix, g.serial) // The arrival of an earlier trace is still retained.
-	for index := range count {
+	if g.playerCount > 1 {
+		wakeVoyage = fmt.Sprintf("%sv-wake-%d", g.Prefix, g.traceCount) // All players have it, and its owner sends the arrival.
+	}
+	for index := g.Shard.Index; index < count; index += g.playerCount {
 		if err := g.advanceTo(getOffset(index, rate)); err != nil {
 			return 0, err
 		}
@@ -249,9 +255,9 @@ func (g *generator) addSteadyContract() {
 
 // addHotReads schedules the hot reads that precede endOffset in the steady phase.
 func (g *generator) addHotReads(steadyAt, endOffset trace.Time) {
-	for ; g.HotReadRate > 0 && getOffset(g.hotReadCount, g.HotReadRate) < endOffset; g.hotReadCount++ {
+	for ; g.HotReadRate > 0 && getOffset(g.nextHotRead, g.HotReadRate) < endOffset; g.nextHotRead += g.playerCount {
 		read := trace.Event{Operation: trace.OperationRead, Accounts: g.hotAccounts}
-		g.addEvent(steadyAt+getOffset(g.hotReadCount, g.HotReadRate), read)
+		g.addEvent(steadyAt+getOffset(g.nextHotRead, g.HotReadRate), read)
 	}
 }
 
@@ -263,7 +269,7 @@ func (g *generator) newContract() (contract trace.Event, carrier int) {
 func (g *generator) getOpenVoyage(carrier int) string {
 	if g.voyages[carrier].closesAt <= g.now {
 		delay := g.drawDelay()
-		g.voyages[carrier] = voyage{g.newID("v-"), g.now + delay + raceWindow}
+		g.voyages[carrier] = voyage{g.newVoyageName(), g.now + delay + raceWindow}
 		g.addArrival(g.now+delay, g.voyages[carrier].name, carrier)
 	}
 	return g.voyages[carrier].name
@@ -310,6 +316,11 @@ func (g *generator) drawTime(limit trace.Time) trace.Time {
 
 // drawDelay returns a time from half of the proof delay to all of it.
 func (g *generator) drawDelay() trace.Time { return g.proofDelay - g.drawTime(g.proofDelay/2) }
+
+func (g *generator) newVoyageName() string {
+	g.serial++
+	return g.population.formatOwnedID("v-", g.serial)
+}
 
 func (g *generator) newID(kind string) string {
 	g.serial++

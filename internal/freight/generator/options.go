@@ -44,6 +44,8 @@ type Options struct {
 	SettlesSuspended bool
 	// Events are fault, feed and resize events whose At counts from the start of the steady phase.
 	Events []trace.Event
+	// Shard selects one player's part of the contracts and reads. The other fields describe all parts together.
+	Shard trace.Shard
 }
 
 // Percents are shares of the contracts in the steady phase.

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"math/rand/v2"
 	"strconv"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,6 +20,8 @@ const (
 	longDeadline = 48 * 3600 * trace.Second
 	// maxEscrow is above every escrow that deriveContract draws.
 	maxEscrow = 250_000
+	// maxIDBytes covers the prefix, the kind and a UUID.
+	maxIDBytes = maxPrefixBytes + 40
 )
 
 // ContractIDPrefix follows Options.Prefix in every contract ID.
@@ -29,6 +32,7 @@ var lanes = []string{"CNSHA-NLRTM", "SGSIN-DEHAM", "USLAX-JPYOK", "BRSSZ-BEANR",
 // population derives IDs and contracts from serial numbers, so a suspended contract costs the generator 8 bytes.
 type population struct {
 	seed                       uint64
+	shard                      trace.Shard
 	prefix, distantVoyage      string
 	voyagePercent              float64
 	documentBytes              int
@@ -43,7 +47,7 @@ func newPopulation(options *Options) *population {
 	source := rand.NewPCG(0, 0)
 	random := rand.New(source)
 	return &population{
-		seed: options.Seed, prefix: options.Prefix, source: source, random: random,
+		seed: options.Seed, shard: options.Shard, prefix: options.Prefix, source: source, random: random,
 		distantVoyage: options.Prefix + "v-at-sea", voyagePercent: options.Percents.Voyage,
 		shipperNames:    newNames(options.Prefix+"shipper-", options.Shippers),
 		carrierNames:    newNames(options.Prefix+"carrier-", options.Carriers),
@@ -87,6 +91,21 @@ func (p *population) hashSerial(serial uint64) xxh3.Uint128 {
 
 // formatID returns the prefix, kind, and 128 pseudorandom bits in the form of a UUID.
 func (p *population) formatID(kind string, serial uint64) string {
+	var buffer [maxIDBytes]byte
+	return string(p.appendID(buffer[:0], kind, serial))
+}
+
+// formatOwnedID is formatID, with its last digits counted up until the ID belongs to the shard.
+func (p *population) formatOwnedID(kind string, serial uint64) string {
+	var buffer [maxIDBytes]byte
+	id := p.appendID(buffer[:0], kind, serial)
+	for attempt := uint32(serial); !p.shard.OwnsKey(unsafe.String(unsafe.SliceData(id), len(id))); attempt++ {
+		hex.Encode(id[len(id)-4:], []byte{byte(attempt >> 8), byte(attempt)})
+	}
+	return string(id)
+}
+
+func (p *population) appendID(id []byte, kind string, serial uint64) []byte {
 	hash := p.hashSerial(serial).Bytes()
 	text := [36]byte{8: '-', 13: '-', 18: '-', 23: '-'}
 	hex.Encode(text[0:], hash[0:4])
@@ -94,7 +113,7 @@ func (p *population) formatID(kind string, serial uint64) string {
 	hex.Encode(text[14:], hash[6:8])
 	hex.Encode(text[19:], hash[8:10])
 	hex.Encode(text[24:], hash[10:])
-	return p.prefix + kind + string(text[:])
+	return append(append(append(id, p.prefix...), kind...), text[:]...)
 }
 
 // deriveContract returns a contract whose escrow covers every price, and the rank of its carrier.
@@ -104,7 +123,7 @@ func (p *population) deriveContract(serial uint64) (contract trace.Event, carrie
 	p.source.Seed(hash.Hi, hash.Lo)
 	carrier = int(p.drawCarrierRank())
 	contract = trace.Event{
-		Operation: trace.OperationContract, Contract: p.formatID(ContractIDPrefix, serial),
+		Operation: trace.OperationContract, Contract: p.formatOwnedID(ContractIDPrefix, serial),
 		Shipper: p.shipperNames.Get(int(p.drawShipperRank())), Carrier: p.carrierNames.Get(carrier),
 		Lane: lanes[p.random.IntN(len(lanes))],
 		Base: 20_000 + p.random.Int64N(100_000), FuelLitres: 50 + p.random.Int64N(450), Deadline: longDeadline,

@@ -115,7 +115,7 @@ func (p *Player) ReportReads(consume func([]observation.ReadLine)) {
 	parallel.VisitRanges(p.Index.Reads.Len(), linesPerPart, runtime.GOMAXPROCS(0), func(start, end int) {
 		var lines []observation.ReadLine
 		for readIndex := start; readIndex < end; readIndex++ {
-			if p.Index.Shard.OwnsIndex(readIndex) {
+			if p.Index.OwnsRead(readIndex) {
 				lines = append(lines, p.reads.newLine(readIndex))
 			}
 		}

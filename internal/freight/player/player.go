@@ -14,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
+	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
 // Cluster is the part of client.Client that a Player uses.
@@ -85,7 +86,7 @@ func (p *Player) Play(ctx context.Context, startClock func(context.Context) (tra
 
 	established, clockStarted := make(chan struct{}), make(chan struct{})
 	tasks.Go(func() {
-		options := client.WatchOptions{FromLatest: true, OnEstablished: func() { close(established) }}
+		options := client.WatchOptions{FromLatest: true, SelectGroup: p.newGroupFilter(), OnEstablished: func() { close(established) }}
 		err := p.Cluster.WatchOutcomes(ctx, options, func(batch client.OutcomeBatch) error {
 			select {
 			case <-clockStarted:
@@ -133,6 +134,19 @@ func (p *Player) Play(ctx context.Context, startClock func(context.Context) (tra
 	p.drainContracts(ctx, isSent.Load)
 	p.unansweredWriteCount = int(p.sentCount.Load() - p.answeredCount.Load())
 	return context.Cause(ctx)
+}
+
+// newGroupFilter returns whether a group is the home of some of the shard's contracts, or may become one because it is new.
+func (p *Player) newGroupFilter() func(group int) bool {
+	if p.Index.Shard.Count <= 1 {
+		return nil
+	}
+	shardMap := rpc.GetShardMap(p.Cluster.GetTopology())
+	isHome := make([]bool, shardMap.GetGroupCount())
+	for shard := p.Index.Shard.Index; shard < keyspace.ShardCount; shard += p.Index.Shard.Count {
+		isHome[shardMap.GetGroup(shard)] = true
+	}
+	return func(group int) bool { return group >= len(isHome) || isHome[group] }
 }
 
 func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {

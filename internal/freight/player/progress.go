@@ -19,6 +19,8 @@ type Progress struct {
 
 type progressTracker struct {
 	startedCount atomic.Int64
+	// maxSendDelay is a trace.Time, which only the sender writes.
+	maxSendDelay atomic.Int64
 	mutex        sync.Mutex
 	current      Progress
 }
@@ -32,6 +34,9 @@ func (p *progressTracker) addOutcomes(commitLatencies []trace.Time, abortedCount
 		p.current.Latencies = append(p.current.Latencies, commitLatencies...)
 	}
 }
+
+// GetMaxSendDelay returns the longest time by which an event of an open loop was late. It may be called during Play.
+func (p *Player) GetMaxSendDelay() trace.Time { return trace.Time(p.progress.maxSendDelay.Load()) }
 
 // TakeProgress returns the progress and starts a new list of latencies. It may be called during Play.
 func (p *Player) TakeProgress() Progress {

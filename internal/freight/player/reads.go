@@ -14,10 +14,8 @@ import (
 )
 
 const (
-	// maxFirstAttempts and maxRetries limit the reads in flight. Retries have their own small limit, so
-	// that they neither delay the reads of available groups nor add to an overload.
-	maxFirstAttempts = 1024
-	maxRetries       = 128
+	// maxRetries bounds the memory of an outage. A first attempt never waits, and firstReadTimeout bounds their number.
+	maxRetries = 1 << 14
 	// The timeout of an attempt starts short, so that the answered attempt has a narrow interval, and
 	// doubles, so that a slow cluster can answer.
 	firstReadTimeout    = time.Second
@@ -50,7 +48,7 @@ func newReader(player *Player) *reader {
 	r := &reader{Player: player, records: make([]readRecord, player.Index.Reads.Len())}
 	r.balances = make([]int64, len(player.Index.ReadAccounts))
 	for readIndex := range r.records {
-		if at := player.Index.Reads.Get(readIndex).At; player.Index.Shard.OwnsIndex(readIndex) {
+		if at := player.Index.Reads.Get(readIndex).At; player.Index.OwnsRead(readIndex) {
 			r.records[readIndex] = readRecord{sentAt: at, receivedAt: at}
 			r.pendingCount.Add(1)
 		}
@@ -64,22 +62,17 @@ func (r *reader) sendReads(ctx context.Context) {
 	defer tasks.Wait()
 	// retries can hold every read, so a send to it never blocks.
 	retries := make(chan int, len(r.records))
-	startAttempt := func(readIndex int, slots chan struct{}) {
-		slots <- struct{}{}
-		tasks.Go(func() {
-			defer func() { <-slots }()
-			if needsRetry := r.attemptRead(ctx, readIndex); needsRetry {
-				retries <- readIndex
-			} else {
-				r.pendingCount.Add(-1)
-			}
-		})
+	runAttempt := func(readIndex int) {
+		if needsRetry := r.attemptRead(ctx, readIndex); needsRetry {
+			retries <- readIndex
+		} else {
+			r.pendingCount.Add(-1)
+		}
 	}
 	tasks.Go(func() {
-		slots := make(chan struct{}, maxFirstAttempts)
 		for readIndex := range r.records {
-			if r.Index.Shard.OwnsIndex(readIndex) && r.clock.SleepUntil(ctx, r.Index.Reads.Get(readIndex).At) {
-				startAttempt(readIndex, slots)
+			if r.Index.OwnsRead(readIndex) && r.clock.SleepUntil(ctx, r.Index.Reads.Get(readIndex).At) {
+				tasks.Go(func() { runAttempt(readIndex) })
 			}
 		}
 	})
@@ -87,7 +80,11 @@ func (r *reader) sendReads(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case readIndex := <-retries:
-			startAttempt(readIndex, slots)
+			slots <- struct{}{}
+			tasks.Go(func() {
+				defer func() { <-slots }()
+				runAttempt(readIndex)
+			})
 		}
 	}
 }

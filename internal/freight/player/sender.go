@@ -62,6 +62,9 @@ func (s *sender) sendTrace(waitForClock func() error) error {
 				return context.Cause(s.ctx)
 			}
 			s.reachedAt = event.At
+			if delay := s.clock.GetTime() - event.At; delay > s.GetMaxSendDelay() && s.MaxOutstanding == 0 {
+				s.progress.maxSendDelay.Store(int64(delay))
+			}
 		}
 		return s.sendEvent(event)
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/admin/clientflags"
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/freight/exchange"
 	"github.com/gendry-freight/reprise/internal/freight/feed"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 	"github.com/gendry-freight/reprise/internal/localcluster"
@@ -59,6 +60,8 @@ type Options struct {
 	Shard trace.Shard
 	// Log receives progress. It must be safe for concurrent use.
 	Log io.Writer
+	// peers is nil unless RunWithPeers has set it.
+	peers *exchange.Peers
 }
 
 // Validate checks the options. Its errors use the names of the command-line flags.
@@ -94,7 +97,7 @@ func (o *Options) Validate() error {
 
 // BuildIndex validates and indexes a trace for an environment with these options.
 func (o *Options) BuildIndex(ctx context.Context, source trace.Source) (*trace.Index, error) {
-	return trace.BuildIndex(ctx, source, trace.IndexOptions{Shard: o.Shard, ValidateFault: o.ValidateFault})
+	return trace.BuildIndex(ctx, source, trace.IndexOptions{Shard: o.Shard, IsPart: o.peers != nil, ValidateFault: o.ValidateFault})
 }
 
 // ValidateFault refuses a fault that an environment with these options cannot apply.

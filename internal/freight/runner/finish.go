@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/freight/checker"
 	"github.com/gendry-freight/reprise/internal/freight/jsonl"
@@ -19,13 +20,22 @@ import (
 // run or check is reported in the summary; an error means that there is no summary.
 func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 	e := r.environment
+	// Balances are final only when no player has a due contract. A player of a file that is gone must not block the others.
+	barrierContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if e.peers == nil {
+		defer time.AfterFunc(r.DrainTimeout+startTimeout, cancel).Stop()
+	}
+	_, barrierErr := e.waitForShards(barrierContext, "finished")
+	phases := listPhaseTables(r.initialReports, e.requestNodeReports(ctx))
 	r.logProgress("querying and checking %d contracts", r.Index.Contracts.Len())
-	check := checker.New(r.Index, checker.Options{
-		QuoteTimeout: e.quoteTimeout, IsFeedNonIdempotent: e.isFeedNonIdempotent,
-		FeedTolerance: baseClockTolerance + trace.NewTime(r.clockUncertainty),
-	})
+	options, err := r.newCheckerOptions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	check := checker.New(r.Index, options)
 	collectionErr := r.collectObservations(ctx, check)
-	failure := cmp.Or(e.findUnexpectedExit(), r.failure, collectionErr)
+	failure := cmp.Or(e.findUnexpectedExit(), r.failure, barrierErr, collectionErr)
 	unansweredWriteCount := r.player.GetUnansweredWriteCount()
 	r.player = nil // Its records are in the checker now.
 
@@ -37,8 +47,15 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 	if unansweredWriteCount > 0 {
 		result.Decision.AddViolation(checker.RuleUnfinished, "%d writes were never acknowledged", unansweredWriteCount)
 	}
-	runSummary := summary.NewSummary(r.Index, result, r.samples)
-	runSummary.Restarts, runSummary.AttestedByAllPercent, runSummary.Phases = r.restarts, r.attestations.getPercent(), r.phases
+	failure, err = gatherFailures(ctx, e.peers, failure)
+	if err != nil {
+		return nil, err
+	}
+	runSummary, err := summary.NewJointSummary(ctx, e.peers, r.Index, result, r.samples)
+	if err != nil {
+		return nil, err
+	}
+	runSummary.Restarts, runSummary.AttestedByAllPercent, runSummary.Phases = r.restarts, r.attestations.getPercent(), phases
 	if e.cluster != nil {
 		runSummary.DiskBytes = e.cluster.MeasureDiskUsage()
 	}
@@ -48,6 +65,10 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 	} else if r.OnChecked != nil {
 		r.OnChecked(runSummary, summary.Timeline{Index: r.Index, Result: result})
 	}
+	runSummary, err = broadcastSummary(ctx, e.peers, runSummary)
+	if err != nil {
+		return nil, err
+	}
 	if r.OutputDirectory == "" {
 		return runSummary, nil
 	}
@@ -56,30 +77,32 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 
 // collectObservations passes every kind of line to check and to its file, even after an error.
 func (r *Run) collectObservations(ctx context.Context, check *checker.Checker) error {
-	// Balances are final only when no player has a due contract. A player that is gone must not block the others.
-	barrierContext, cancel := context.WithTimeout(ctx, r.DrainTimeout+startTimeout)
-	defer cancel()
-	_, barrierErr := r.environment.waitForShards(barrierContext, "finished")
-	reads := newLineSink(r.OutputDirectory, observation.ReadsFile, check.AddRead)
+	directory := r.OutputDirectory
+	if r.IsSummaryOnly {
+		directory = ""
+	}
+	reads := newLineSink(directory, observation.ReadsFile, check.AddRead)
 	r.player.ReportReads(reads.addLines)
-	outcomes := newLineSink(r.OutputDirectory, observation.OutcomesFile, check.AddOutcome)
+	outcomes := newLineSink(directory, observation.OutcomesFile, check.AddOutcome)
 	r.player.ReportOutcomes(ctx, outcomes.addLines)
-	balances := newLineSink(r.OutputDirectory, observation.BalancesFile, check.AddBalance)
+	balances := newLineSink(directory, observation.BalancesFile, check.AddBalance)
 	r.player.ReportBalances(ctx, balances.addLines)
 	// The feed's log comes last, so that it has the request of every outcome.
-	requests := newLineSink(r.OutputDirectory, observation.FeedFile, check.AddFeedRequest)
+	requests := newLineSink(directory, observation.FeedFile, check.AddFeedRequest)
 	r.feedLogEnd = r.feedClock.GetTime()
 	var feedErr error
-	for index, feedClient := range r.environment.feeds {
-		query := r.logQuery
-		query.Since, query.Origin = query.Since+r.feedOffsets[index], query.Origin+r.feedOffsets[index]
-		feedErr = errors.Join(feedErr, feedClient.ReadLog(ctx, query, func(lines []observation.FeedLine) error {
+	feeds := r.environment.feeds
+	for position := range feeds {
+		// The players begin with different feeds, each of which filters its log for each player.
+		index := (position + r.environment.Shard.Index) % len(feeds)
+		query, offset := r.logQuery, trace.NewTime(r.feedEpochs[0].Sub(r.feedEpochs[index]))
+		query.Since, query.Origin = query.Since+offset, query.Origin+offset
+		feedErr = errors.Join(feedErr, feeds[index].ReadLog(ctx, query, func(lines []observation.FeedLine) error {
 			requests.addLines(lines)
 			return nil
 		}))
 	}
-	return errors.Join(
-		barrierErr, feedErr, reads.closeFile(), outcomes.closeFile(), balances.closeFile(), requests.closeFile())
+	return errors.Join(feedErr, reads.closeFile(), outcomes.closeFile(), balances.closeFile(), requests.closeFile())
 }
 
 // lineSink passes the lines of one kind to the checker and, if there is an output directory, to their file.

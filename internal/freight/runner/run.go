@@ -37,6 +37,8 @@ type RunConfig struct {
 	DrainTimeout time.Duration
 	// OutputDirectory comes from PrepareOutputDirectory. If it is empty, no file is written.
 	OutputDirectory string
+	// IsSummaryOnly omits the files of the observations.
+	IsSummaryOnly bool
 	// Prefix, if not empty, starts each contract ID of the trace and none of another run on the feed.
 	Prefix           string
 	ProgressInterval time.Duration
@@ -65,8 +67,8 @@ type Run struct {
 	environment *Environment
 	player      *player.Player
 	logQuery    feed.LogQuery
-	// feedOffsets has, for each feed, its clock minus that of the first feed, on which logQuery has its times.
-	feedOffsets []trace.Time
+	// feedEpochs has the local time at which each feed's clock was 0. logQuery has its times on the first one.
+	feedEpochs []time.Time
 	// feedClock is at or behind the feed's own clock.
 	feedClock trace.Clock
 	// feedLogEnd is set by Finish: the feed's time up to which its requests were checked.
@@ -78,7 +80,6 @@ type Run struct {
 	attestations     attestationCounter
 	// initialReports precedes time 0.
 	initialReports nodeReports
-	phases         []summary.PhaseTable
 	// finalBalances is set by Finish.
 	finalBalances []int64
 	// failure is why the trace was not played to its end.
@@ -149,7 +150,9 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 		isStarted = err == nil
 		if isStarted {
 			monitor.Go(func() { r.monitorRun(monitorContext, clock) })
-			monitor.Go(func() { r.attestations.pollCluster(monitorContext, e.client) })
+			if e.peers.GetShard().Index == 0 {
+				monitor.Go(func() { r.attestations.pollCluster(monitorContext, e.client) })
+			}
 			applyFaults := func(ctx context.Context, clock trace.Clock) error {
 				return r.applyFaults(ctx, clock, catchUpRecorder{e.cluster, monitorContext, &monitor, clock, r})
 			}
@@ -177,7 +180,6 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 	if !isStarted || ctx.Err() != nil {
 		return nil, r.failure
 	}
-	r.phases = listPhaseTables(r.initialReports, e.requestNodeReports(ctx))
 	return r, nil
 }
 
@@ -207,20 +209,13 @@ func (r *Run) startClock(ctx context.Context) (trace.Clock, error) {
 		r.BeforeStart(ctx)
 	}
 	r.initialReports = e.requestNodeReports(ctx)
-	var epoch time.Time
-	var uncertainty time.Duration
-	for index, feedClient := range e.feeds {
-		feedEpoch, feedUncertainty, err := feedClient.EstimateClock(ctx)
-		if err != nil {
-			return trace.Clock{}, err
-		}
-		if index == 0 {
-			epoch = feedEpoch
-		}
-		r.feedOffsets, uncertainty = append(r.feedOffsets, trace.NewTime(epoch.Sub(feedEpoch))), max(uncertainty, feedUncertainty)
+	epochs, uncertainty, err := e.estimateFeedClocks(ctx)
+	if err != nil {
+		return trace.Clock{}, err
 	}
+	epoch := epochs[0]
 	readyAt, err := e.waitForShards(ctx, "created their accounts")
-	r.feedClock, r.clockUncertainty = trace.Clock{Origin: epoch.Add(uncertainty)}, uncertainty
+	r.feedEpochs, r.feedClock, r.clockUncertainty = epochs, trace.Clock{Origin: epoch.Add(uncertainty)}, uncertainty
 	r.logQuery = feed.LogQuery{
 		Since: cmp.Or(r.previousFeedLogEnd, readyAt), Origin: readyAt + startDelay, Shard: e.Shard, Prefix: r.Prefix,
 	}

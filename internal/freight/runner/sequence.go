@@ -41,6 +41,7 @@ func (s *Sequence) RunTrace(
 // GenerateTrace sets the Source, Index and Prefix of config to those of the next trace. It may run concurrently with
 // RunGeneratedTrace. generator.Sequence states the requirements for workload.
 func (s *Sequence) GenerateTrace(ctx context.Context, workload generator.Options, config *RunConfig) (err error) {
+	workload.Shard = s.environment.Shard
 	config.Source, config.Prefix = s.traces.NewSource(workload), workload.Prefix+generator.ContractIDPrefix
 	config.Index, err = s.environment.BuildIndex(ctx, config.Source)
 	return err

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync/atomic"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/internal/freight/feed"
 	"github.com/gendry-freight/reprise/internal/freight/summary"
@@ -39,17 +41,35 @@ func (r *Run) monitorRun(ctx context.Context, clock trace.Clock) {
 }
 
 func (r *Run) addSample(ctx context.Context, clock trace.Clock) {
-	status, err := r.environment.feed.GetStatus(ctx)
+	feedCPU, err := r.environment.sumFeedCPU(ctx)
 	if err != nil {
 		return // The cost is interpolated from the other samples.
 	}
-	sample := summary.Sample{At: clock.GetTime(), FeedCPU: status.CPUTime, PlayerCPU: feed.GetProcessCPUTime()}
+	sample := summary.Sample{At: clock.GetTime(), FeedCPU: feedCPU, PlayerCPU: feed.GetProcessCPUTime(), MaxSendDelay: r.player.GetMaxSendDelay()}
 	sample.StealCPU = readStealTime()
 	if cluster := r.environment.cluster; cluster != nil {
 		usage := cluster.GetUsage()
 		sample.ClusterCPU, sample.ResidentBytes, sample.PeakResidentBytes = trace.NewTime(usage.CPUTime), usage.ResidentBytes, usage.PeakResidentBytes
 	}
 	r.samples = append(r.samples, sample)
+}
+
+// sumFeedCPU returns zero in all but the first of the peers.
+func (e *Environment) sumFeedCPU(ctx context.Context) (trace.Time, error) {
+	if e.peers.GetShard().Index > 0 {
+		return 0, nil
+	}
+	var sum atomic.Int64
+	var requests errgroup.Group
+	for _, feedClient := range e.feeds {
+		requests.Go(func() error {
+			status, err := feedClient.GetStatus(ctx)
+			sum.Add(int64(status.CPUTime))
+			return err
+		})
+	}
+	err := requests.Wait()
+	return trace.Time(sum.Load()), err
 }
 
 // readStealTime returns the steal time of all CPUs since boot, or zero if /proc/stat cannot be read.

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/freight/checker"
@@ -68,36 +69,56 @@ func newUnaffectedFilter(index *trace.Index, result *checker.Result) func(contra
 	}
 }
 
-func findBursts(index *trace.Index, result *checker.Result) (bursts []Burst) {
-	isUnaffected := newUnaffectedFilter(index, result)
-	candidates := map[burstKey]Burst{}
+// burstTotals sums bursts by their Kind and At.
+type burstTotals map[burstKey]Burst
+
+func (t burstTotals) addBurst(key burstKey, contractCount int, duration trace.Time) {
+	total := t[key]
+	t[key] = Burst{Kind: key.kind, At: key.at, ContractCount: total.ContractCount + contractCount, Duration: max(total.Duration, duration)}
+}
+
+func listBurstCandidates(index *trace.Index, result *checker.Result) []Burst {
+	candidates := burstTotals{}
 	for contractIndex := range result.Contracts {
-		if key, ok := getBurstKey(index.Contracts.Get(contractIndex), index.EndAt); ok {
-			burst := candidates[key]
-			burst.ContractCount++
-			burst.Duration = max(burst.Duration, getLatency(key.at, result.Contracts[contractIndex].FinishedAt))
-			candidates[key] = burst
+		if key, hasKey := getBurstKey(index.Contracts.Get(contractIndex), index.EndAt); hasKey {
+			candidates.addBurst(key, 1, getLatency(key.at, result.Contracts[contractIndex].FinishedAt))
 		}
 	}
-	for key, burst := range candidates {
-		if burst.ContractCount < MinBurstSize {
-			continue
+	return slices.Collect(maps.Values(candidates))
+}
+
+// findBursts returns the bursts without their latencies.
+func findBursts(outlines []outline) (bursts []Burst) {
+	totals := burstTotals{}
+	for _, o := range outlines {
+		for _, candidate := range o.BurstCandidates {
+			totals.addBurst(burstKey{candidate.Kind, candidate.At}, candidate.ContractCount, candidate.Duration)
 		}
-		var latencies, unaffected []trace.Time
-		for contractIndex := range result.Contracts {
-			terms, contract := index.Contracts.Get(contractIndex), &result.Contracts[contractIndex]
-			ownKey, hasKey := getBurstKey(terms, index.EndAt)
-			offset := terms.GetReadyAt() - key.at
-			if hasSettlementLatency(terms, contract) && !(hasKey && ownKey == key) && offset >= 0 && offset <= max(burst.Duration, trace.Second) {
-				latencies = append(latencies, getLatency(terms.GetReadyAt(), contract.FinishedAt))
-				if isUnaffected(contractIndex) {
-					unaffected = append(unaffected, latencies[len(latencies)-1])
-				}
-			}
+	}
+	for _, burst := range totals {
+		if burst.ContractCount >= MinBurstSize {
+			bursts = append(bursts, burst)
 		}
-		burst.Kind, burst.At, burst.Others, burst.Unaffected = key.kind, key.at, NewPercentiles(latencies), NewPercentiles(unaffected)
-		bursts = append(bursts, burst)
 	}
 	slices.SortFunc(bursts, func(a, b Burst) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Kind, b.Kind)) })
 	return bursts
+}
+
+// burstPart has one player's latencies for the fields of Burst with these names.
+type burstPart struct{ Others, Unaffected distribution }
+
+func newBurstPart(burst Burst, index *trace.Index, result *checker.Result, summarize func([]trace.Time) distribution) burstPart {
+	isUnaffected := newUnaffectedFilter(index, result)
+	var latencies, unaffected []trace.Time
+	for contractIndex := range result.Contracts {
+		terms, contract := index.Contracts.Get(contractIndex), &result.Contracts[contractIndex]
+		offset := terms.GetReadyAt() - burst.At
+		if hasSettlementLatency(terms, contract) && !isInBurst(terms, index.EndAt, []Burst{burst}) && offset >= 0 && offset <= max(burst.Duration, trace.Second) {
+			latencies = append(latencies, getLatency(terms.GetReadyAt(), contract.FinishedAt))
+			if isUnaffected(contractIndex) {
+				unaffected = append(unaffected, latencies[len(latencies)-1])
+			}
+		}
+	}
+	return burstPart{summarize(latencies), summarize(unaffected)}
 }

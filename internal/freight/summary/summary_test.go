@@ -13,7 +13,7 @@ const millisecond, second = trace.Millisecond, trace.Second
 // newRun returns 1,000 loaded contracts, then 100 contracts per second from 1 s to 11 s. The proof of
 // each follows after 1 s, and its commit after another 20 ms.
 func newRun() (*trace.Index, *checker.Result) {
-	index, result := &trace.Index{}, &checker.Result{OutcomeNames: []string{checker.OutcomeSuspended: "suspended", checker.OutcomeCommitted: "committed"}}
+	index, result := &trace.Index{}, &checker.Result{OutcomeNames: []string{checker.OutcomeSuspended: "suspended", checker.OutcomeCommitted: "committed", checker.OutcomeDeadline: "aborted:deadline"}}
 	for range 1000 {
 		index.Contracts.Append(trace.Contract{TriggerAt: trace.Never})
 		result.Contracts = append(result.Contracts, checker.Contract{Outcome: checker.OutcomeSuspended, StartedAt: 50 * millisecond, FinishedAt: trace.Never})
@@ -94,7 +94,7 @@ func TestBurstsAreSeparatedFromOtherContracts(t *testing.T) {
 		{"wake", 3 * second, MinBurstSize, 2 * second, Percentiles{201, 0, latency, latency, latency, latency, latency}, Percentiles{}},
 		{"deadline", 8 * second, MinBurstSize, 100 * millisecond, Percentiles{101, 0, latency, latency, latency, latency, latency}, Percentiles{}},
 	}
-	if bursts := findBursts(index, result); !slices.Equal(bursts, expected) {
+	if bursts := NewSummary(index, result, nil).Bursts; !slices.Equal(bursts, expected) {
 		t.Errorf("the bursts are %+v; expected %+v", bursts, expected)
 	}
 }

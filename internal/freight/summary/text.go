@@ -25,6 +25,9 @@ func (s *Summary) FormatText() string {
 		s.Phases[index].writeText(&text)
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	if s.PlayerCount > 1 {
+		fmt.Fprintf(table, "players\t%d\n", s.PlayerCount)
+	}
 	fmt.Fprintf(table, "contracts\t%d\n", s.ContractCount)
 	for _, outcome := range slices.Sorted(maps.Keys(s.OutcomeCounts)) {
 		fmt.Fprintf(table, "  %s\t%d\n", outcome, s.OutcomeCounts[outcome])
@@ -61,6 +64,11 @@ func (s *Summary) FormatText() string {
 	}
 	if s.CPU.Cluster > 0 {
 		fmt.Fprintf(table, "CPU per contract\tnodes and workers %.0f µs, feed %.0f µs, player %.0f µs\n", s.CPU.Cluster, s.CPU.Feed, s.CPU.Player)
+	} else if s.CPU.Player > 0 {
+		fmt.Fprintf(table, "CPU per contract\tfeeds %.0f µs, players %.0f µs\n", s.CPU.Feed, s.CPU.Player)
+	}
+	if s.MaxSendDelay > 0 {
+		fmt.Fprintf(table, "longest delay of a player\t%s\n", FormatLatency(s.MaxSendDelay))
 	}
 	if s.Memory.PeakBytes > 0 {
 		fmt.Fprintf(table, "peak memory\tnodes and workers %d MiB\n", s.Memory.PeakBytes>>20)

@@ -16,14 +16,18 @@ type Sample struct {
 	ResidentBytes, PeakResidentBytes int64
 	// StealCPU is the time that the hypervisor withheld from all CPUs of the player's machine.
 	StealCPU trace.Time
+	// MaxSendDelay is the longest time so far by which the player was behind its schedule.
+	MaxSendDelay trace.Time
 }
 
 // Usage holds the costs of a run. A cost that could not be measured is zero.
 type Usage struct {
 	CPU    CPUPerContract `json:"cpu_us_per_contract"`
 	Memory Memory         `json:"memory"`
-	// StealSeconds is the increase of Sample.StealCPU over the run.
+	// StealSeconds is the increase of Sample.StealCPU over the run, on the player's machine with the highest.
 	StealSeconds float64 `json:"steal_cpu_s"`
+	// MaxSendDelay is part of the latencies. If it is high, a player was the limit, and not the cluster.
+	MaxSendDelay trace.Time `json:"max_send_delay_ms"`
 	// DiskBytes is the size of all nodes' data directories after the run.
 	DiskBytes int64 `json:"disk_bytes"`
 }
@@ -48,22 +52,21 @@ type Memory struct {
 // minSuspendedCount is the smallest load whose memory says more about contracts than about fixed costs.
 const minSuspendedCount = 1000
 
-// newUsage requires samples in the order of their times, starting before the first event.
+// newUsage requires samples in the order of their times, starting before the first event. Its CPU is not yet divided.
 func newUsage(samples []Sample, steady SteadyPhase, result *checker.Result, firstReadyAt trace.Time) Usage {
 	var usage Usage
 	if len(samples) == 0 {
 		return usage
 	}
 	usage.StealSeconds = float64(samples[len(samples)-1].StealCPU-samples[0].StealCPU) / float64(trace.Second)
-	if steady.SettledCount > 0 {
-		getCost := func(getCPU func(*Sample) trace.Time) float64 {
-			return roundTenths((interpolateCPU(samples, steady.EndAt, getCPU) - interpolateCPU(samples, steady.StartAt, getCPU)) / float64(steady.SettledCount))
-		}
-		usage.CPU = CPUPerContract{
-			Cluster: getCost(func(s *Sample) trace.Time { return s.ClusterCPU }),
-			Feed:    getCost(func(s *Sample) trace.Time { return s.FeedCPU }),
-			Player:  getCost(func(s *Sample) trace.Time { return s.PlayerCPU }),
-		}
+	usage.MaxSendDelay = samples[len(samples)-1].MaxSendDelay
+	getCost := func(getCPU func(*Sample) trace.Time) float64 {
+		return interpolateCPU(samples, steady.EndAt, getCPU) - interpolateCPU(samples, steady.StartAt, getCPU)
+	}
+	usage.CPU = CPUPerContract{
+		Cluster: getCost(func(s *Sample) trace.Time { return s.ClusterCPU }),
+		Feed:    getCost(func(s *Sample) trace.Time { return s.FeedCPU }),
+		Player:  getCost(func(s *Sample) trace.Time { return s.PlayerCPU }),
 	}
 	memory, loaded := &usage.Memory, &samples[findSample(samples, firstReadyAt)]
 	memory.PeakBytes = samples[len(samples)-1].PeakResidentBytes
@@ -74,6 +77,21 @@ func newUsage(samples []Sample, steady SteadyPhase, result *checker.Result, firs
 	}
 	memory.BytesPerSuspended = DividePerSuspended(loaded.ResidentBytes-samples[0].ResidentBytes, memory.SuspendedCount)
 	return usage
+}
+
+// addPart adds the result of newUsage for one player. At most one of them has started the cluster, and one samples the feeds.
+func (u *Usage) addPart(part *Usage) {
+	u.CPU = CPUPerContract{u.CPU.Cluster + part.CPU.Cluster, u.CPU.Feed + part.CPU.Feed, u.CPU.Player + part.CPU.Player}
+	u.Memory = Memory{u.Memory.PeakBytes + part.Memory.PeakBytes, u.Memory.SuspendedCount + part.Memory.SuspendedCount, u.Memory.BytesPerSuspended + part.Memory.BytesPerSuspended}
+	u.StealSeconds, u.MaxSendDelay = max(u.StealSeconds, part.StealSeconds), max(u.MaxSendDelay, part.MaxSendDelay)
+}
+
+func (c CPUPerContract) divideBy(settledCount int) CPUPerContract {
+	if settledCount == 0 {
+		return CPUPerContract{}
+	}
+	count := float64(settledCount)
+	return CPUPerContract{roundTenths(c.Cluster / count), roundTenths(c.Feed / count), roundTenths(c.Player / count)}
 }
 
 // DividePerSuspended returns growthBytes per contract and replica, or zero below minSuspendedCount.

@@ -5,8 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 )
 
@@ -98,15 +97,16 @@ type Shard struct {
 	Index, Count int
 }
 
-// shardSeed makes the shard of a contract independent of its home group.
-const shardSeed = 1
+// MaxShardCount is far below keyspace.ShardCount, so that the players' parts are about equal.
+const MaxShardCount = 256
 
-// OwnsKey reports whether the contract ID or voyage in key belongs to the shard.
+// OwnsKey reports whether the contract ID or voyage in key belongs to the shard. If Count divides the number of groups in the
+// initial shard map, all contracts of one home group belong to one player.
 func (s Shard) OwnsKey(key string) bool {
-	return s.Count <= 1 || xxh3.HashStringSeed(key, shardSeed)%uint64(s.Count) == uint64(s.Index)
+	return s.Count <= 1 || s.OwnsIndex(keyspace.GetTransactionShard(key))
 }
 
-// OwnsIndex reports whether the read or account at index belongs to the shard.
+// OwnsIndex reports whether the read, account or shard of the key space at index belongs to the shard.
 func (s Shard) OwnsIndex(index int) bool { return s.Count <= 1 || index%s.Count == s.Index }
 
 // String returns the form "INDEX/COUNT".
@@ -117,8 +117,8 @@ func ParseShard(text string) (Shard, error) {
 	indexText, countText, _ := strings.Cut(text, "/")
 	index, indexErr := strconv.Atoi(indexText)
 	count, countErr := strconv.Atoi(countText)
-	if indexErr != nil || countErr != nil || index < 0 || index >= count {
-		return Shard{}, fmt.Errorf("shard %q must have the form INDEX/COUNT with 0 <= INDEX < COUNT", text)
+	if indexErr != nil || countErr != nil || index < 0 || index >= count || count > MaxShardCount {
+		return Shard{}, fmt.Errorf("shard %q must have the form INDEX/COUNT with 0 <= INDEX < COUNT <= %d", text, MaxShardCount)
 	}
 	return Shard{index, count}, nil
 }

@@ -16,6 +16,8 @@ import (
 type Index struct {
 	// Shard selects the contracts in the index. Everything else covers the whole trace.
 	Shard Shard
+	// IsPart means that the trace was generated for Shard, so it lacks the contracts and reads of the other players.
+	IsPart bool
 	// ContractIDs and Contracts have the same indexes, in the order of first occurrence.
 	ContractIDs compact.StringTable
 	Contracts   compact.Vector[Contract]
@@ -83,9 +85,13 @@ func (x *Index) GetReadAccounts(readIndex int) []int32 {
 	return x.ReadAccounts[read.Start:read.End]
 }
 
+// OwnsRead reports whether this player sends the read at readIndex.
+func (x *Index) OwnsRead(readIndex int) bool { return x.IsPart || x.Shard.OwnsIndex(readIndex) }
+
 // IndexOptions select what BuildIndex accepts.
 type IndexOptions struct {
-	Shard Shard
+	Shard  Shard
+	IsPart bool
 	// ValidateFault, if set, can refuse a fault event.
 	ValidateFault func(fault *Fault, earlierEvents []Event) error
 }
@@ -126,7 +132,7 @@ type indexBuilder struct {
 // empty trace, which is what a failed generator leaves.
 func BuildIndex(ctx context.Context, source Source, options IndexOptions) (*Index, error) {
 	builder := indexBuilder{
-		Index: &Index{Shard: options.Shard}, validateFault: options.ValidateFault,
+		Index: &Index{Shard: options.Shard, IsPart: options.IsPart}, validateFault: options.ValidateFault,
 		earlyProofs: map[carrierKey]Time{}, earlyCancels: map[string]Time{},
 	}
 	err := source(func(event *Event) error {
