@@ -46,8 +46,8 @@ func (c *Checker) newSide(contractIndex int32, isShipper bool) contractSide {
 	}
 	if isShipper {
 		side.Account, side.Change, side.Escrow, side.At = terms.Shipper, -side.Change, terms.Escrow, terms.At
-		if side.IsFetched = contract.firstRequestAt != trace.Never; side.IsFetched {
-			side.FirstRequestAt = contract.firstRequestAt
+		if contract.firstRequestAt != trace.Never {
+			side.IsFetched, side.FirstRequestAt = true, contract.firstRequestAt
 		}
 	}
 	return side

@@ -22,7 +22,8 @@ func newOutline(index *trace.Index, result *checker.Result) (o outline) {
 		readyTimes := make([]trace.Time, 0, index.Contracts.Len())
 		for contractIndex := range index.Contracts.Len() {
 			terms := index.Contracts.Get(contractIndex)
-			if o.LastStartAt = terms.At; terms.GetReadyAt() != trace.Never {
+			o.LastStartAt = terms.At
+			if terms.GetReadyAt() != trace.Never {
 				readyTimes = append(readyTimes, terms.GetReadyAt())
 			}
 		}
