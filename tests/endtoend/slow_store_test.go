@@ -24,7 +24,7 @@ import (
 
 var abortDisasterCount = flag.Int("abort-disasters", 1, "the number of disasters in TestRestoreFromASlowStoreUndoesNoReportedAbort")
 
-// order is the input of testdata/orders.
+// order is the input of testdata/staged_payouts.
 type order struct {
 	Refund        *order        `json:"refund,omitempty"`
 	RefundTimeout time.Duration `json:"refund_timeout,omitempty"`
@@ -35,10 +35,10 @@ type order struct {
 	Next          *order        `json:"next,omitempty"`
 }
 
-// startOrderDrill starts a cluster with testdata/orders.
+// startOrderDrill starts a cluster with testdata/staged_payouts.
 func startOrderDrill(t *testing.T, groupCount int, declaration topology.Archive) *archiveDrill {
-	executable := filepath.Join(t.TempDir(), "orders")
-	requireCommand(t, true, "", "build", "./testdata/orders", "--output", executable)
+	executable := filepath.Join(t.TempDir(), "staged_payouts")
+	requireCommand(t, true, "", "build", "./testdata/staged_payouts", "--output", executable)
 	return startPayoutDrillWith(t, getNodeExecutable(), executable, groupCount, declaration)
 }
 

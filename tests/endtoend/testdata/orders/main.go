@@ -1,66 +1,46 @@
-// Command orders serves a program that pays through a bank, with optional stages, a child and a follow-up.
+// Command orders is a deployment whose map values change their size.
 package main
 
 import (
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise"
 )
 
-type payout struct {
-	Job string `json:"job"`
+var orders = reprise.NewMap[string, string]("orders")
+
+// access writes a value of Length bytes unless that is zero. A negative Length deletes. Padding only lengthens the log.
+type access struct {
+	Key     string
+	Length  int
+	Padding []byte
 }
 
-// order describes the actions of a stage, in this order. Zero values omit an action.
-type order struct {
-	// Refund is the order of the follow-up, which has RefundTimeout.
-	Refund        *order        `json:"refund,omitempty"`
-	RefundTimeout time.Duration `json:"refund_timeout,omitempty"`
-	// Queue is the key of a message to wait for.
-	Queue string `json:"queue,omitempty"`
-	// Job is paid. The ledger gets the number of the bank's receipt.
-	Job string `json:"job,omitempty"`
-	// Credit is a key of the ledger that gets 1.
-	Credit string `json:"credit,omitempty"`
-	// Child starts with the ID of its parent and "-child". Next is the order of the next stage.
-	Child *order `json:"child,omitempty"`
-	Next  *order `json:"next,omitempty"`
+// accessOrder returns the length of the value that it has read.
+func accessOrder(tx *reprise.Tx, input access) (int, error) {
+	value, _, err := orders.GetForUpdate(tx, input.Key)
+	if err == nil && input.Length > 0 {
+		err = orders.Set(tx, input.Key, strings.Repeat("x", input.Length))
+	} else if err == nil && input.Length < 0 {
+		err = orders.Delete(tx, input.Key)
+	}
+	return len(value), err
 }
 
-var (
-	bank   = reprise.NewEndpoint[payout, int64]("bank")
-	jobs   = reprise.NewChannel[[]string]("jobs")
-	ledger = reprise.NewCounter("ledger")
-)
-
-func runOrder(tx *reprise.Tx, input order) (struct{}, error) {
-	if input.Refund != nil {
-		tx.StartOnAbort(reprise.FollowUp{Program: "order", Input: *input.Refund, Timeout: input.RefundTimeout})
+// holdOrder reads an order, and waits for its cancellation. It takes the exclusive lock if input.Length is positive.
+func holdOrder(tx *reprise.Tx, input access) (int, error) {
+	getOrder := orders.Get
+	if input.Length > 0 {
+		getOrder = orders.GetForUpdate
 	}
-	if input.Queue != "" {
-		jobs.Key(input.Queue).Receive(tx)
+	if _, _, err := getOrder(tx, input.Key); err != nil {
+		return 0, err
 	}
-	if input.Job != "" {
-		receipt, err := bank.Fetch(tx, payout{input.Job})
-		if err == nil {
-			err = ledger.Add(tx, input.Job, receipt)
-		}
-		if err != nil {
-			return struct{}{}, err
-		}
-	}
-	if input.Credit != "" {
-		if err := ledger.Add(tx, input.Credit, 1); err != nil {
-			return struct{}{}, err
-		}
-	}
-	if input.Child != nil {
-		tx.Start(reprise.StartRequest{ID: tx.ID() + "-child", Program: "order", Input: *input.Child})
-	}
-	if input.Next != nil {
-		return struct{}{}, tx.ContinueWithFollowUp("order", *input.Next, nil)
-	}
-	return struct{}{}, nil
+	tx.Sleep(time.Hour)
+	return 0, nil
 }
 
-func main() { reprise.Serve(reprise.NewProgram("order", runOrder)) }
+func main() {
+	reprise.Serve(reprise.NewProgram("access", accessOrder), reprise.NewProgram("hold", holdOrder))
+}
