@@ -252,6 +252,7 @@ func (w *workspace) finishRestore(source string, recorded *recording, installed 
 func (c *scriptCluster) resumeRestore() {
 	c.newLoad(recordedLoadName, "idempotent").repeatStarts(c.recording.LoadCount)
 	c.newCancellationRun(clusterName).startPayment()
+	c.confirmAll()
 	// The request of a transaction that was cancelled before the cut is an orphan.
 	cancelled, err := c.client.Lookup(c.ctx, c.newCancellationRun(backupName).expandNames("@payment"))
 	c.requireNoError(err)
@@ -277,6 +278,17 @@ func (c *scriptCluster) resumeRestore() {
 		c.runReprise("tx", "resolve", request.TransactionID, "--key", request.Key, "--attempt", request.Attempt, "--send", c.getAddressFlag())
 	}
 	c.runReprise("restore", "resume", c.getAddressFlag())
+}
+
+// confirmAll confirms the open transactions. The recording has no abort that a client has replaced.
+func (c *scriptCluster) confirmAll() {
+	var ids []string
+	for id, err := range c.client.ListUnconfirmedTransactions(c.ctx) {
+		c.requireNoError(err)
+		ids = append(ids, id)
+	}
+	_, err := c.client.ConfirmTransactions(c.ctx, ids...)
+	c.requireNoError(err)
 }
 
 // finishTimers restarts all nodes with advanced clocks, ends the remaining transactions, and checks the audits.

@@ -110,7 +110,7 @@ func TestSourceStopsForAnotherStoreAndForASeal(t *testing.T) {
 	t.Parallel()
 	archiveDirectory, mountPoint := t.TempDir(), filepath.Join(t.TempDir(), "archive")
 	mountDirectory(t, mountPoint, archiveDirectory)
-	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + mountPoint})
+	d := startPayoutDrill(t, 1, newWitnessedArchive(t, mountPoint))
 	d.payJob("first")
 	d.restartNodes(func() { mountDirectory(t, mountPoint, t.TempDir()) })
 	d.submitJob("after-restart")

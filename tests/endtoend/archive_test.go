@@ -194,6 +194,7 @@ func TestArchiveRestoresEachPaymentOnce(t *testing.T) {
 	d.requireNoError(errors.Join(err, os.WriteFile(orphansPath, orphans, 0o600)))
 	d.startRestoredCluster()
 	d.waitForHeldRequests(2)
+	d.confirmAll()
 	d.requireCommand(true, "booked 2 replies and sent 0", "restore", "release", "bank", "--processed", orphansPath)
 	d.resumeAndCheck()
 }
@@ -201,7 +202,7 @@ func TestArchiveRestoresEachPaymentOnce(t *testing.T) {
 func TestClientsKeepTheirCredentialsAfterARestoreFromTheArchive(t *testing.T) {
 	t.Parallel()
 	d, archiveDirectory := &archiveDrill{}, t.TempDir()
-	d.config = localcluster.Config{Binary: getNodeExecutable(), Directory: t.TempDir(), Secure: true, Archive: topology.Archive{URL: "file://" + archiveDirectory}}
+	d.config = localcluster.Config{Binary: getNodeExecutable(), Directory: t.TempDir(), Secure: true, Archive: newWitnessedArchive(t, archiveDirectory)}
 	d.harness, _ = startConfiguredCluster(t, d.config)
 	sourceCredentials, tokens := d.cluster.GetCredentialsDirectory(), map[string]string{}
 	for _, subject := range []string{"valid", "early", "late", "listed"} {

@@ -15,7 +15,7 @@ func TestRestoreUndoesNoReportedAbort(t *testing.T) {
 	t.Parallel()
 	archiveDirectory, mountPoint := t.TempDir(), filepath.Join(t.TempDir(), "archive")
 	mountDirectory(t, mountPoint, archiveDirectory)
-	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + mountPoint})
+	d := startPayoutDrill(t, 1, newWitnessedArchive(t, mountPoint))
 	const id = "original"
 	d.startTransaction(id, "pay", id)
 	d.waitForArchive()
@@ -92,7 +92,7 @@ func TestUnmountedArchiveIsNotTakenForAbandoned(t *testing.T) {
 // With one group, an abort ends in the entry that knows it to be archived.
 func TestFollowUpEndsOnlyAfterTheArchiveHasTheAbort(t *testing.T) {
 	t.Parallel()
-	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + t.TempDir()})
+	d := startPayoutDrill(t, 1, startSlowArchive(t))
 	d.requireCommand(true, "", "deploy", buildTestProgram(t, "stages", "").path)
 	for number := range 5 {
 		id := fmt.Sprint("occupant-", number)

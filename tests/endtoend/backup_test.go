@@ -126,6 +126,7 @@ func TestBackupUnderLoadRestoresEveryContract(t *testing.T) {
 			leader, err := h.cluster.FindLeader(h.ctx, 0)
 			h.requireNoError(errors.Join(err, h.cluster.Erase(leader), h.cluster.Restart(leader)))
 			h.requireCommand(true, "Held endpoint:", "restore", "status")
+			h.confirmAll()
 			h.releaseEndpoint(settlement.FuelPriceEndpoint)
 			h.requireCommand(true, "running", "restore", "resume")
 
@@ -248,6 +249,7 @@ func TestOperatorDecidesAboutDeadlinesAndRequests(t *testing.T) {
 	t.Run("unknown outcome", func(t *testing.T) {
 		h, c := startRestoredCluster(t, directory, config)
 		h.requireCommand(true, `"timers": "stopped"`, "restore", "status", "--json")
+		h.confirmAll()
 		h.requireCommand(true, `"timers": "catching_up"`, "restore", "resume", "--json")
 		h.requireOutcome(overdue[0].ID, "deadline")
 		c.sendAll(newProof(suspended))
@@ -261,14 +263,13 @@ func TestOperatorDecidesAboutDeadlinesAndRequests(t *testing.T) {
 	t.Run("release before the resumption", func(t *testing.T) {
 		h, c := startRestoredCluster(t, directory, config)
 		c.sendAll(newProof(overdue[0]))
-		// The source has reached this contract's deadline, so its request needs a resolution after the release.
+		// The source has aborted this contract at its deadline, so its request needs a confirmation after the release.
 		h.waitForHeldRequests(1)
-		h.requireCommand(true, "have expired in the source", "restore", "release", settlement.FuelPriceEndpoint, "--processed", os.DevNull)
-		held := h.waitForHeldRequests(1)[0]
+		h.requireCommand(true, "1 requests leave once", "restore", "release", settlement.FuelPriceEndpoint, "--processed", os.DevNull)
 		if requestCount := feed.requestCount.Load(); requestCount != 0 {
-			t.Fatalf("the endpoint has received %d requests, expected none for an expired contract", requestCount)
+			t.Fatalf("the endpoint has received %d requests, expected none for an unconfirmed contract", requestCount)
 		}
-		h.requireNoError(h.client.Resolve(h.ctx, client.Resolution{TransactionID: overdue[0].ID, Key: held.Key, Action: client.ResolveSend}))
+		h.confirmAll()
 		h.requireOutcome(overdue[0].ID, "")
 		h.requireCommand(true, "running", "restore", "resume")
 		h.requireCommand(true, "running", "restore", "resume")

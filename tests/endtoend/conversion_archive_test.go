@@ -19,7 +19,7 @@ func TestConvertedClusterContinuesItsArchive(t *testing.T) {
 	server := httptest.NewServer(&d.bank)
 	t.Cleanup(server.Close)
 	d.config = localcluster.Config{
-		GroupCount: 2, Binary: getNodeExecutable(), Archive: topology.Archive{URL: "file://" + t.TempDir()},
+		GroupCount: 2, Binary: getNodeExecutable(), Archive: newWitnessedArchive(t, t.TempDir()),
 		Endpoints: map[string]topology.Endpoint{
 			"bank":  {URL: server.URL, Idempotent: true, Timeout: topology.Duration(time.Second)},
 			"rates": {URL: server.URL + "/rates", ReadOnly: new(true)},

@@ -52,7 +52,7 @@ var baseRequests = map[protoreflect.Name][]string{
 	"OpenExportRequest":          {`{"id":1,"name":"points"}`},
 	"ReadExportRequest":          {`{"id":1,"timestamp":FUTURE}`},
 	"ChangePlacementRequest":     {`{"isPaused":true,"target":{"epoch":1,"groupCount":2,"groups":"` + strings.Repeat("A", 10923) + `"}}`},
-	"EndQuarantineRequest":       {`{"transactionId":"OPEN"}`},
+	"ConfirmTransactionsRequest": {`{"ids":["OPEN"]}`},
 	"PutEntriesRequest":          {`{"entries":[{"name":"UNIQUE"}]}`},
 	"ExchangeEntriesRequest":     {`{"version":1,"entries":[{"name":"UNIQUE","revision":1}]}`},
 	"ResolveRequestsRequest":     {`{"callId":1,"resolutions":[{"transactionId":"OPEN","key":"` + strings.Repeat("0", 64) + `","action":"failed"}]}`},

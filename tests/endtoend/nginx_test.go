@@ -60,7 +60,7 @@ func TestOneAddressIsEnoughBehindNginx(t *testing.T) {
 	for commandLine, expectedText := range map[string]string{
 		"cluster status --wait": "leader", "cluster upgrade": "is active", "deployment list": "settle", "tx describe c-1": "proofs", "tx list": "c-1",
 		"tx wait payout": "committed", "tx read --counter accounts shipper-7": "7000", "counter reserved accounts": "5000",
-		"counter export accounts": "shipper-7", "message list": "", "quarantine list": "", "export deposit-shipper-0": "deposit-shipper-0",
+		"counter export accounts": "shipper-7", "message list": "", "restore unconfirmed": "", "export deposit-shipper-0": "deposit-shipper-0",
 		"restore requests": "", "token revocations": "",
 	} {
 		runCommand(inspectPath, true, expectedText, commandLine)

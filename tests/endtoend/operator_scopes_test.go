@@ -42,7 +42,7 @@ func TestInspectOnlyReadsAndBackupOnlyCreatesBackups(t *testing.T) {
 	for _, commandLine := range []string{
 		"tx start deposit d-1", "tx send proofs c-1", "tx publish arrivals a", "tx cancel c-1", "tx terminate c-1",
 		"tx resolve c-1 --failed --key " + strings.Repeat("0", 64), "message delete --channel proofs",
-		"quarantine release c-1",
+		"restore confirm c-1",
 		"deploy " + filepath.Join(binaryDirectory, "program"), "deployment rollback " + deploymentID, "deployment pause " + deploymentID,
 		"deployment resume " + deploymentID, "deployment migrate " + deploymentID,
 		"token revoke --subject admin",
@@ -60,7 +60,7 @@ func TestInspectOnlyReadsAndBackupOnlyCreatesBackups(t *testing.T) {
 	for commandLine, expectedText := range map[string]string{
 		"cluster status --wait": "leader", "cluster upgrade": "0/0", "deployment list": "settle", "tx describe c-1": "proofs", "tx list": "c-1",
 		"tx get c-1": "open", "tx wait deposit-shipper-0": "committed", "tx read --counter accounts shipper-0": "7000", "tx requests": "",
-		"counter reserved accounts": "5000", "counter export accounts": "shipper-7", "message list": "proof-2", "quarantine list": "",
+		"counter reserved accounts": "5000", "counter export accounts": "shipper-7", "message list": "proof-2", "restore unconfirmed": "",
 		"export deposit-shipper-0": "deposit-shipper-0", "restore requests": "", "token revocations": "",
 	} {
 		requireWithToken(inspectPath, true, expectedText, commandLine)

@@ -29,12 +29,14 @@ func TestRepeatedRestoresKeepCursorsAndSendNoForgottenRequest(t *testing.T) {
 	h.requireNoError(err)
 
 	h, _ = startRestoredCluster(t, firstBackup, config)
+	h.confirmAll()
 	h.requireCommand(true, "running", "restore", "resume")
 	h.depositFunds("later", 1)
 	h.requireCommand(true, "Created backup", "backup", "create", secondBackup)
 	h.cluster.Stop()
 
 	h, c = startRestoredCluster(t, secondBackup, config)
+	h.confirmAll()
 	h.requireCommand(true, "running", "restore", "resume")
 	advisedCursor := manifest.Groups[0].HistorySequence
 	h.requireCursorRefusal(undoneCursor, fmt.Sprint("continue with cursor ", advisedCursor))

@@ -34,6 +34,9 @@ func (d *archiveDrill) reassignFirstKey() {
 	processed, _ := d.bank.listPayments()
 	processed[0].AssignTo = d.waitForHeldRequests(1)[0].Key
 	d.runExecutable("restore", "release", "bank", "--processed", writeJSONLines(d.harness, processed...), getAddressFlag())
+	if d.config.Binary == getNodeExecutable() { // Earlier releases have no confirmations.
+		d.confirmAll("worker")
+	}
 	d.requireOutcome("other", "")
 }
 

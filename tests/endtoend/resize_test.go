@@ -166,6 +166,7 @@ func TestResizeUnderLoadKeepsOutcomesListsAndBackups(t *testing.T) {
 
 	restored, c := startRestoredCluster(t, backupDirectory, localcluster.Config{Endpoints: config.Endpoints})
 	restored.checkRestoredCluster(c, acknowledged)
+	restored.confirmAll()
 	restored.releaseEndpoint(settlement.FuelPriceEndpoint)
 	restored.requireCommand(true, "running", "restore", "resume")
 	c.startAll(contracts...)

@@ -44,6 +44,7 @@ func TestRestoreWithAnAddedWitnessHoldsWhatTheSourceHasAborted(t *testing.T) {
 	d.startRestoredCluster()
 	d.submitJobs("original", "original", "original")
 	d.waitForHeldRequests(2)
+	d.confirmAll()
 	d.requireCommand(true, "booked 1 replies and sent 0", "restore", "release", "bank", "--processed", orphansPath)
 	d.resumeAndCheck()
 }
@@ -62,7 +63,7 @@ func (d *archiveDrill) beginGrowth(groupCount int) {
 
 func TestAddedGroupWithoutTheArchiveMakesARestoreLossy(t *testing.T) {
 	t.Parallel()
-	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + t.TempDir()})
+	d := startPayoutDrill(t, 1, startSlowArchive(t))
 	d.waitForArchive()
 	d.saveFile(func(changed *topology.Topology) { changed.Archive = topology.Archive{} })
 	d.beginGrowth(2)

@@ -46,6 +46,7 @@ func TestChildOfARestoredParentDoesNotRepeatARequest(t *testing.T) {
 	source.cluster.Stop()
 
 	h, _ := startRestoredCluster(t, directory, config)
+	h.confirmAll()
 	h.requireCommand(true, "running", "restore", "resume")
 	for index := range childCount {
 		child := newLoadContract(index)

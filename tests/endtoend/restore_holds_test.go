@@ -116,6 +116,7 @@ func TestReleaseSendsNothingWhileAnotherEndpointHasOrphans(t *testing.T) {
 	d.startSettlement("new", 0)
 	d.selectMethod("new", "wire")
 	d.waitForHeldRequests(2)
+	d.confirmAll("later")
 	d.requireCommand(true, "wire stays held until the release of bank", "restore", "release", "wire", "--processed", os.DevNull)
 	d.requireCommand(true, "wire, until the other endpoints are released", "restore", "status")
 	processed, _ := d.bank.listPayments()
@@ -135,48 +136,9 @@ func TestReleaseSendsNothingWhileAnotherEndpointHasOrphans(t *testing.T) {
 	d.requirePaidJobs("refunded", "new", "later")
 }
 
-func TestRestoreHoldsByTheDeadlineThatTheSourceHasHad(t *testing.T) {
-	t.Parallel()
-	const firstDeadline = 8 * time.Second
-	d, backupDirectory := startRefundDrill(t, topology.Archive{}), t.TempDir()
-	d.startSettlement("extended", firstDeadline)
-	firstDeadlineTime := time.Now().Add(firstDeadline)
-	d.requireCommand(true, "", "tx", "extend", "--all", "--by", "30d")
-	d.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
-
-	// The stopped timers keep a repeated start open beyond the deadline at which the source has aborted it.
-	d.restoreBackup(backupDirectory)
-	d.startSettlement("expired", time.Millisecond)
-	d.requireCommand(true, "", "tx", "extend", "--all", "--remove")
-	time.Sleep(time.Until(firstDeadlineTime))
-	d.selectMethod("expired", "bank")
-	d.selectMethod("extended", "bank")
-	d.waitForHeldRequests(2)
-	d.requireCommand(true, "sent 1 requests", "restore", "release", "bank", "--alone", "--processed", os.DevNull)
-	d.requireOutcome("extended", "")
-	d.requirePaidJobs("extended")
-}
-
-func TestRestoreHoldsAnOverdueTransactionAfterAnExtension(t *testing.T) {
-	t.Parallel()
-	d, backupDirectory := startRefundDrill(t, topology.Archive{}), t.TempDir()
-	d.selectMethod("failing", "bank")
-	d.startSettlement("failing", 8*time.Second)
-	d.waitUntil("the transaction is overdue", func() bool {
-		transactions, err := d.client.Lookup(d.ctx, "failing")
-		return err == nil && transactions[0].Overdue
-	})
-	d.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
-	d.restoreBackup(backupDirectory)
-	d.requireCommand(true, "", "tx", "extend", "--all", "--by", "30d")
-	d.waitForHeldRequests(1)
-	d.requireCommand(true, "sent 0 requests", "restore", "release", "bank", "--alone", "--processed", os.DevNull)
-	d.waitForHeldRequests(1)
-}
-
 func TestExactRestoreCommitsNothingThatTheSourceHasAborted(t *testing.T) {
 	t.Parallel()
-	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d := startRefundDrill(t, startSlowArchive(t))
 	ids := []string{"request", "ledger", "child", "staged", "mistake"}
 	for _, id := range ids[1:] {
 		d.startSettlement(id, 0)
@@ -198,7 +160,7 @@ func TestExactRestoreCommitsNothingThatTheSourceHasAborted(t *testing.T) {
 	// No client repeats a cancellation, and messages arrive that were too late in the source.
 	d.startRestoredCluster()
 	d.requireCommand(true, "", "restore", "resume")
-	d.requireCommand(true, "", "quarantine", "release", "mistake")
+	d.requireCommand(true, "", "restore", "confirm", "--undo-abort", "mistake")
 	d.startSettlement("request", 0)
 	d.selectMethod("staged", "stage")
 	for index, method := range []string{"bank", "ledger", "child", "ledger", "wire"} {
@@ -206,10 +168,7 @@ func TestExactRestoreCommitsNothingThatTheSourceHasAborted(t *testing.T) {
 	}
 	d.requireOutcome("mistake", "")
 	d.waitForHeldRequests(1)
-	d.waitUntil("three transactions are quarantined", func() bool {
-		items, err := d.client.ListQuarantine(d.ctx)
-		return err == nil && len(items) == 3
-	})
+	d.waitForHeldTransactions(3)
 	d.requireCommand(true, "an abort in the source cluster", "tx", "describe", "ledger")
 	for job, expected := range map[string]int64{"request": 0, "ledger": 0, "child": 0, "staged": 1} {
 		d.requireCredit(job, expected)
@@ -220,14 +179,14 @@ func TestExactRestoreCommitsNothingThatTheSourceHasAborted(t *testing.T) {
 	d.requireOutcome("staged", "cancelled")
 	d.requireCommand(true, "", "tx", "terminate", "ledger")
 	d.requireOutcome("ledger", "terminated")
-	d.requireCommand(true, "", "quarantine", "release", "child")
+	d.requireCommand(true, "", "restore", "confirm", "--undo-abort", "child")
 	d.requireOutcome("child", "")
 	d.requireCredit("child", 1)
 }
 
 func TestOrphansGiveTheReplyToTheRetryThatWasProcessed(t *testing.T) {
 	t.Parallel()
-	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d := startRefundDrill(t, startSlowArchive(t))
 	d.startSettlement("job", 0)
 	d.waitForArchive()
 	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
@@ -247,7 +206,7 @@ func TestOrphansGiveTheReplyToTheRetryThatWasProcessed(t *testing.T) {
 
 func TestOrphansGiveEachProgramTheRecordedReply(t *testing.T) {
 	t.Parallel()
-	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d := startRefundDrill(t, startSlowArchive(t))
 	d.waitForArchive()
 	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
 	startAll := func() {
@@ -281,6 +240,7 @@ func TestOrphansGiveEachProgramTheRecordedReply(t *testing.T) {
 	d.startRestoredCluster()
 	startAll()
 	d.waitForHeldRequests(len(fixedReplies))
+	d.confirmAll()
 	d.requireCommand(false, "line 1", "restore", "release", "bank", "--alone", "--processed", failedListPath)
 	d.requireCommand(true, fmt.Sprint("booked ", len(fixedReplies), " replies"), "restore", "release", "bank", "--alone", "--processed", listPath)
 	if actual := getResults(); !maps.Equal(actual, expected) || expected["text"] != fixedReplies["text"].body {
@@ -302,7 +262,7 @@ func (d *archiveDrill) findIDInGroup(prefix string, group int) string {
 
 func TestRestoreKnowsTheAbortsOfAGroupThatWasAddedAfterTheCut(t *testing.T) {
 	t.Parallel()
-	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d := startRefundDrill(t, startSlowArchive(t))
 	d.waitForArchive()
 	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
 	_, err := d.cluster.Resize(d.ctx, 2)
@@ -322,19 +282,17 @@ func TestRestoreKnowsTheAbortsOfAGroupThatWasAddedAfterTheCut(t *testing.T) {
 		d.restoreNode(true, "Restored", 0, slot, filepath.Join(d.config.Directory, fmt.Sprint("node-0-", slot), "data"))
 	}
 	d.harness, _ = startConfiguredCluster(t, d.config)
+	d.confirmAll(id)
 	d.startSettlement(id, 0)
 	d.selectMethod(id, "stage")
 	d.selectMethod(id, "ledger")
-	d.waitUntil("the second stage is quarantined", func() bool {
-		items, err := d.client.ListQuarantine(d.ctx)
-		return err == nil && len(items) == 1
-	})
+	d.waitForHeldTransactions(1)
 	d.requireCredit(id, 1)
 }
 
 func TestRestoreKnowsTheAbortsOfAGroupThatWasAddedAndRemovedAfterTheCut(t *testing.T) {
 	t.Parallel()
-	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d := startRefundDrill(t, startSlowArchive(t))
 	d.waitForArchive()
 	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
 	_, err := d.cluster.Resize(d.ctx, 2)
@@ -352,7 +310,7 @@ func TestRestoreKnowsTheAbortsOfAGroupThatWasAddedAndRemovedAfterTheCut(t *testi
 
 func TestRepeatedRestoreKnowsTheAbortsOfTheClusterInBetween(t *testing.T) {
 	t.Parallel()
-	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d := startRefundDrill(t, startSlowArchive(t))
 	d.startSettlement("original", 0)
 	d.waitForArchive()
 	firstTopologyPath := d.cluster.GetTopologyPath()
@@ -367,37 +325,13 @@ func TestRepeatedRestoreKnowsTheAbortsOfTheClusterInBetween(t *testing.T) {
 	requireCommand(t, true, "has aborted 1 transactions", "restore", "seal", d.getPlanPath(), "--stop-source")
 	d.startRestoredCluster()
 	d.selectMethod("original", "ledger")
-	d.waitUntil("the transaction is quarantined", func() bool {
-		items, err := d.client.ListQuarantine(d.ctx)
-		return err == nil && len(items) == 1
-	})
+	d.waitForHeldTransactions(1)
 	d.requireCredit("original", 0)
-}
-
-func TestReleaseHoldsARepeatedStartThatTheSourceHasAbortedAtItsDeadline(t *testing.T) {
-	t.Parallel()
-	d, backupDirectory := startRefundDrill(t, topology.Archive{}), t.TempDir()
-	d.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
-	d.startSettlement("expired", time.Second)
-	d.requireOutcome("expired", "deadline")
-	stopTime := time.Now().Add(2 * time.Second) // The restored cluster may add a larger margin to the deadline.
-	time.Sleep(time.Until(stopTime))
-
-	d.restoreBackup(backupDirectory)
-	for id, deadline := range map[string]time.Duration{"expired": time.Second, "unexpired": time.Hour} {
-		d.startSettlement(id, deadline)
-		d.selectMethod(id, "bank")
-	}
-	d.waitForHeldRequests(2)
-	d.requireCommand(true, "sent 1 requests", "restore", "release", "bank", "--alone", "--processed", os.DevNull,
-		"--source-stopped-at", stopTime.Format(time.RFC3339Nano))
-	d.requireOutcome("unexpired", "")
-	d.requirePaidJobs("unexpired")
 }
 
 func TestUndoneAbortKeepsTheHoldOfADismissedPayment(t *testing.T) {
 	t.Parallel()
-	d := startRefundDrill(t, topology.Archive{URL: "file://" + t.TempDir()})
+	d := startRefundDrill(t, startSlowArchive(t))
 	d.startSettlement("mistake", 0)
 	d.waitForArchive()
 	cutTime := time.Now().UTC().Format(time.RFC3339Nano)
@@ -416,7 +350,7 @@ func TestUndoneAbortKeepsTheHoldOfADismissedPayment(t *testing.T) {
 	var releases errgroup.Group
 	for endpoint, list := range map[string][]client.ProcessedRequest{"bank": processed, "wire": nil} {
 		releases.Go(func() error {
-			_, err := d.client.ReleaseEndpoint(d.ctx, endpoint, list, d.stopTime)
+			_, err := d.client.ReleaseEndpoint(d.ctx, endpoint, list)
 			return err
 		})
 	}
@@ -426,7 +360,7 @@ func TestUndoneAbortKeepsTheHoldOfADismissedPayment(t *testing.T) {
 	if held := statuses[0].HeldEndpoints; len(held) > 0 {
 		t.Fatalf("the endpoints %v are held after both releases, expected none", held)
 	}
-	d.requireCommand(true, "", "quarantine", "release", "mistake")
+	d.requireCommand(true, "", "restore", "confirm", "--undo-abort", "mistake")
 	d.selectMethod("mistake", "advance")
 	d.waitForHeldRequests(1)
 }

@@ -40,6 +40,7 @@ func TestReplacementKeysAreNewAfterEachRestore(t *testing.T) {
 			for index, held := range d.waitForHeldRequests(paidCount) {
 				processed[index].AssignTo = held.Key
 			}
+			d.confirmAll("worker")
 			d.requireCommand(true, "Released", "restore", "release", "bank", "--processed", writeJSONLines(d.harness, processed...))
 		}
 		d.takeEqualJob("worker")
@@ -56,7 +57,7 @@ func TestReplacementKeysAreNewAfterEachRestore(t *testing.T) {
 
 func TestRestoredTimersStandAtTheirOwnGroupsCut(t *testing.T) {
 	t.Parallel()
-	d := startPayoutDrill(t, 2, topology.Archive{URL: "file://" + t.TempDir()})
+	d := startPayoutDrill(t, 2, startSlowArchive(t))
 	d.waitForArchive()
 	// The leader survives, so it archives every entry on which group 0 can depend.
 	leader, err := d.cluster.FindLeader(d.ctx, 1)

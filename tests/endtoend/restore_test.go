@@ -175,7 +175,7 @@ func TestRestoreBooksEachPaymentOnce(t *testing.T) {
 	runCommand(true, "reprise restore release", "tx", "describe", "series")
 	runCommand(true, "behind after a restore", "tx", "describe", "series")
 	runCommand(true, "5, of which 2 are in doubt", "restore", "status")
-	runCommand(false, "2 requests are in doubt", "restore", "resume")
+	runCommand(true, "", "restore", "confirm", "in-flight", "lost", "series", "worker-1", "worker-2")
 
 	processed, _ := bank.listPayments()
 	runCommand(false, "neither held nor", "restore", "release", "bnak", "--processed", os.DevNull)
@@ -189,7 +189,7 @@ func TestRestoreBooksEachPaymentOnce(t *testing.T) {
 	shared.AssignTo, late.Dismiss, late.Transaction = keys["worker-2"], true, "late"
 	listPath := writeJSONLines(h, processed...)
 	runCommand(true, "booked 1 replies and sent 1 requests", "restore", "release", "bank", "--processed", listPath)
-	runCommand(false, "1 requests are in doubt", "restore", "resume")
+	runCommand(true, "of which 1 are in doubt", "restore", "resume")
 	runCommand(true, "", "restore", "resolve", writeJSONLines(h, map[string]any{"transaction": "lost", "key": keys["lost"], "in_doubt": true, "action": "Send"}))
 	runCommand(true, "running", "restore", "resume")
 

@@ -53,6 +53,7 @@ func (h orderingHarness) checkOverdueTimeouts() {
 	requireCommand(t, true, "Restored", "restore", "dev", backupDirectory, "--data-dir", directory)
 	h = openOrderingCluster(t, getNodeExecutable(), directory)
 	h.requireCommand(true, "stopped until", "restore", "status")
+	h.confirmAll("repeated")
 	h.programs.sendAll(proofs[:2]...)
 	repetition, err := h.client.Send(h.ctx, buffered)
 	if err != nil || !repetition.Duplicate {

@@ -42,6 +42,15 @@ func startOrderDrill(t *testing.T, groupCount int, declaration topology.Archive)
 	return startPayoutDrillWith(t, getNodeExecutable(), executable, groupCount, declaration)
 }
 
+func startSlowArchive(t *testing.T) topology.Archive {
+	return topology.Archive{URL: slowstore.Start(t).URL}
+}
+
+// newWitnessedArchive is for a test that changes the archive's files. Without the witness, its restores would be lossy.
+func newWitnessedArchive(t *testing.T, directory string) topology.Archive {
+	return topology.Archive{URL: "file://" + directory + "#witness=file://" + t.TempDir()}
+}
+
 // startSlowStoreDrill slows the store down only once it has the first snapshots.
 func startSlowStoreDrill(t *testing.T, groupCount int) (*archiveDrill, *slowstore.Store) {
 	store := slowstore.Start(t)

@@ -74,6 +74,8 @@ func (c *check) verifyBackup(readers readerSet) {
 	restoredClient, err := client.New(c.ctx, restored.GetClientAddresses())
 	testkit.RequireNoError(c.T, err)
 	defer restoredClient.Close()
+	_, err = restoredClient.ConfirmTransactions(c.ctx, readers.ids...)
+	testkit.RequireNoError(c.T, err)
 	readers.verifyResults(c, restoredClient)
 	for _, exit := range restored.GetUnexpectedExits() {
 		c.Error(exit)

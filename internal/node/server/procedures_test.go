@@ -23,16 +23,17 @@ var methodClasses = []struct {
 		"PlacementService":   {"ChangePlacement", "InitializeNode"},
 		"RegistryService":    {"PutEntries", "ExchangeEntries"},
 		"RequestService":     {"ResolveRequests", "ExtendDeadlines"},
-		"RestoreService":     {"UpdateRestore"},
+		"RestoreService":     {"UpdateRestore", "ConfirmGroupTransactions"},
 		"UpgradeService":     {"AdvanceUpgrade"},
 	}},
 	// The phases of an export. ReadExport raises the group's clock to the timestamp of its request.
 	{[]access{accessAdminister}, map[string][]string{
 		"GroupInspectionService": {"OpenExport", "ReadExport", "CloseExport"},
 	}},
-	// Mutations whose handlers call checkWrite.
+	// Mutations whose handlers call checkWrite or CheckConfirmation.
 	{[]access{accessScoped}, map[string][]string{
 		"RepriseService": {"Start", "Send", "Publish", "Cancel", "Terminate", "Submit"},
+		"RestoreService": {"ConfirmTransactions"},
 	}},
 	// Backups.
 	{[]access{accessBackup}, map[string][]string{
@@ -54,7 +55,7 @@ var methodClasses = []struct {
 		"PlacementService":       {"GetPlacement", "GetShardLoad"},
 		"RegistryService":        {"ListEntries"},
 		"RequestService":         {"ListUnresolvedRequests"},
-		"RestoreService":         {"GetRestoreStatus", "FindSourceRequests"},
+		"RestoreService":         {"GetRestoreStatus", "FindSourceRequests", "ListUnconfirmedTransactions"},
 		"UpgradeService":         {"GetNodeVersion", "GetUpgradeStatus"},
 		"MonitoringService":      {"GetClusterStatus", "GetNodeReport"},
 	}},

@@ -93,12 +93,7 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 	if err := restored.recordRestoredState(); err != nil {
 		return err
 	}
-	// With a later time, the release would keep the requests of the overdue contracts held.
-	sourceStopTime := "now"
-	if len(backup.overdueProofs) > 0 {
-		sourceStopTime = backup.startTime.UTC().Format(time.RFC3339Nano)
-	}
-	if err := restored.releaseIdempotentEndpoints(sourceStopTime); err != nil {
+	if err := errors.Join(restored.confirmTransactions(backup.Directory+"-confirmed.txt"), restored.releaseIdempotentEndpoints()); err != nil {
 		return err
 	}
 	resolutionsPath := backup.Directory + "-resolutions.jsonl"
@@ -187,12 +182,25 @@ func (w *Workload) recordRestoredState() error {
 	return nil
 }
 
+// confirmTransactions confirms every transaction of the backup, through a file at path. The restored cluster has a feed of its own, so it
+// may run what the source has aborted.
+func (w *Workload) confirmTransactions(path string) error {
+	ids, err := w.operator.GetCommandOutput("restore", "unconfirmed")
+	if err == nil {
+		err = os.WriteFile(path, ids, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	return w.operator.RunCommand("restore", "confirm", "--file", path)
+}
+
 // releaseIdempotentEndpoints passes empty lists, because the restored cluster has a feed of its own. The other
 // endpoint stays held.
-func (w *Workload) releaseIdempotentEndpoints(sourceStopTime string) (err error) {
+func (w *Workload) releaseIdempotentEndpoints() (err error) {
 	for _, endpoint := range []string{schema.IdempotentFeed, schema.ConfirmFeed} {
 		err = errors.Join(err, w.writer.RecordCommand(record.ReleaseEndpoint, endpoint, record.Success, func() error {
-			return w.operator.RunCommand("restore", "release", endpoint, "--alone", "--processed", os.DevNull, "--source-stopped-at", sourceStopTime)
+			return w.operator.RunCommand("restore", "release", endpoint, "--alone", "--processed", os.DevNull)
 		}))
 	}
 	return err

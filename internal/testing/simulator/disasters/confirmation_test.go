@@ -213,11 +213,20 @@ func TestChildIsUnconfirmedExactlyIfItsParentHasCommittedInTheCut(t *testing.T) 
 	}
 }
 
+// runUntilClaimed returns before the request of id leaves.
+func (c *cluster) runUntilClaimed(id string) {
+	for g := c.groups[keyspace.GetHome(id, groupCount)]; c.runRound(); {
+		if number, isOpen := g.FindTransactionNumber(id); isOpen && slices.ContainsFunc(g.FindTransaction(number).Pending, (*enginepb.PendingOperation).GetClaimed) {
+			return
+		}
+	}
+	c.Fatalf("transaction %s has claimed no request", id)
+}
+
 func TestUnconfirmedRetryOfAnAttemptInTheCutWaitsForItsConfirmation(t *testing.T) {
 	source := newOrderCluster(t, true)
 	source.startTransaction("t", "order", order{Job: "a"}, 0)
-	source.runRound()
-	source.runRound() // The claim precedes the request.
+	source.runUntilClaimed("t")
 	o := newOperator(source.restoreCluster())
 	if held := o.listHeld(); len(held) != 1 || held[0].FirstSendTimeMicros == 0 {
 		t.Fatalf("the held requests are %v, expected one with an attempt", held)
@@ -234,8 +243,7 @@ func TestRequestInDoubtStopsNoOtherTimer(t *testing.T) {
 	source := newOrderCluster(t, false)
 	source.startOrder("unrelated", order{Queue: "q"}, time.Minute)
 	source.startTransaction("in-doubt", "order", order{Job: "a"}, time.Minute)
-	source.runRound()
-	source.runRound()
+	source.runUntilClaimed("in-doubt")
 	o := newOperator(source.restoreCluster())
 	testkit.RequireNoError(t, reconcile.Resume(t.Context(), o))
 	o.advanceTime(downtime)
