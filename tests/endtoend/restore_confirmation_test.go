@@ -71,9 +71,10 @@ func TestLossyRestoreRunsOnlyConfirmedTransactions(t *testing.T) {
 		"replaced": {Queue: "replaced", Job: "job"},
 		"internal": {Queue: "internal", Credit: "internal"},
 		"late":     {Queue: "late", Job: "late"},
+		"parent":   {Queue: "parent", Child: &order{Job: "new-child"}},
 		// Each of these has a descendant that is open in the backup.
 		"grandparent": {Child: &order{Child: &order{Queue: "grandchild", Job: "grandchild"}}},
-		"staged":      {Child: &order{Queue: "of-stage", Job: "of-stage"}, Next: &order{Queue: "staged", Child: &order{Job: "new-child"}}},
+		"staged":      {Child: &order{Queue: "of-stage", Job: "of-stage"}, Next: &order{Queue: "staged", Credit: "staged"}},
 		"refunded":    {Refund: &order{Queue: "refund", Job: "refund"}, Queue: "never"},
 	}
 	for id, input := range inputs {
@@ -93,15 +94,15 @@ func TestLossyRestoreRunsOnlyConfirmedTransactions(t *testing.T) {
 
 	// No client repeats a cancellation, and the messages arrive that were too late in the source.
 	d.restoreBackup(backupDirectory)
-	d.requireUnconfirmed("replaced", "internal", "late", "grandparent-child-child", "staged", "staged-child", followUpID)
-	for _, queue := range []string{"replaced", "internal", "late", "grandchild", "of-stage", "staged", "refund"} {
+	d.requireUnconfirmed("replaced", "internal", "late", "parent", "grandparent-child-child", "staged", "staged-child", followUpID)
+	for _, queue := range []string{"replaced", "internal", "late", "parent", "grandchild", "of-stage", "staged", "refund"} {
 		d.sendToQueue(queue)
 	}
-	d.waitForHeldTransactions(2)
+	d.waitForHeldTransactions(3)
 	d.requireCommand(true, "reprise restore confirm", "tx", "describe", "internal")
 	listPath := filepath.Join(t.TempDir(), "ids.txt")
-	d.requireNoError(os.WriteFile(listPath, []byte("\ufeffreplacement\r\n\r\ngrandparent \r\n\"staged\"\r\nrefunded"), 0o600))
-	d.requireCommand(true, "Confirmed 4 IDs, for which 4 transactions were waiting.\nNo transaction has 1 of the IDs", "restore", "confirm", "--file", listPath)
+	d.requireNoError(os.WriteFile(listPath, []byte("\ufeffreplacement\r\n\r\ngrandparent \r\n\"staged\"\r\nparent\r\nrefunded"), 0o600))
+	d.requireCommand(true, "Confirmed 5 IDs, for which 5 transactions were waiting.\nNo transaction has 1 of the IDs", "restore", "confirm", "--file", listPath)
 	d.startTransaction("replacement", "order", order{Job: "job"})
 	d.waitForHeldRequests(7)
 	d.requireUnconfirmed("replaced", "internal", "late")
@@ -109,7 +110,7 @@ func TestLossyRestoreRunsOnlyConfirmedTransactions(t *testing.T) {
 	d.requireCommand(true, "booked 1 replies and sent 4 requests.\n2 requests leave once", "restore", "release", "bank", "--processed", writeJSONLines(d.harness, processed...))
 	d.requireCommand(true, "", "restore", "resume")
 	d.startTransaction("new", "order", order{Job: "new"})
-	for _, id := range []string{"new", "replacement", "grandparent-child-child", "staged", "staged-child", followUpID} {
+	for _, id := range []string{"new", "replacement", "parent-child", "grandparent-child-child", "staged", "staged-child", followUpID} {
 		d.requireOutcome(id, "")
 	}
 

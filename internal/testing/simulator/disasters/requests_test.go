@@ -2,6 +2,7 @@ package disasters
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -156,10 +157,10 @@ func TestRequestOfTheBackupIsRepeatedOnlyIfItIsIdempotent(t *testing.T) {
 		}
 		o := &operator{cluster: c.restoreCluster()}
 		o.requireOrphanCount(0)
-		if err := reconcile.Resume(t.Context(), o); isIdempotent {
-			testkit.RequireNoError(t, err)
-		} else if !strings.Contains(fmt.Sprint(err), "1 requests are in doubt") {
-			t.Fatalf("Resume returns %v, expected a refusal", err)
+		testkit.RequireNoError(t, reconcile.Resume(t.Context(), o))
+		o.advanceTime(time.Minute)
+		if isHeld := slices.ContainsFunc(o.listHeld(), (*reprisev1.UnresolvedRequest).GetIsInDoubt); isHeld == isIdempotent {
+			t.Fatalf("the request is in doubt: %t, and its endpoint is idempotent: %t", isHeld, isIdempotent)
 		}
 		newOperator(o.cluster).completeRestore()
 		o.requirePaidOnce("a")
