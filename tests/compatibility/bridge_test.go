@@ -31,6 +31,7 @@ var bridge6TestNames = []string{
 	"TestQuarantinedMapEntryReachesNoWaiter",
 	"TestInvalidCounterOfFormat2IsQuarantined",
 	"TestConversionKeepsTheOrderOfMessagesAndACancellation",
+	"TestKnownIssueConvertedMessageOutlastsItsTTL",
 	"TestStoredExportsOpenAndTheirTransactionsFinish",
 	"TestEarlierRepliesAreListedUnlessAllEndpointsAreReadOnly",
 	"TestLostValuesOfFormat3GiveNoWrongResult",

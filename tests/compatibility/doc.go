@@ -28,6 +28,8 @@
 // TestDataOfEarlierReleasesOpensWhole lets the executables of each earlier release write data directories, a backup and,
 // from format version 5 on, an archive. They are under load, with open transactions in every state. It converts and
 // restores the data, also with SIGKILL at each step.
-// -installed PATH tests the reprise of a release archive. TestBridgePassesItsOwnTests runs the tests of the exporter and
-// of damaged data at the first bridge's pinned commit.
+// -installed PATH tests the reprise of a release archive.
+//
+// Without the build tag release, all of this covers only the previous release. With it, the earlier ones pass through their
+// bridges as docs/upgrade.md describes, and TestBridgePassesItsOwnTests runs the tests of the code that only a bridge has.
 package compatibility

@@ -5,14 +5,18 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
 // This file has the steps of "Earlier releases" in docs/upgrade.md.
 
-// firstSupportedSDK is the format version of the first release whose executables still run.
-const firstSupportedSDK = 5
+const (
+	// firstSupportedSDK is the format version of the first release whose executables still run.
+	firstSupportedSDK        = 5
+	firstVersionWithFetchIDs = 4
+)
 
 // runBridge requires that a command of the bridge beside the workspace's reprise succeeds.
 func (w *workspace) runBridge(arguments ...string) {
@@ -72,4 +76,23 @@ func (c *scriptCluster) migrateToRebuilds() {
 	c.runBridge("deployment", "migrate", rebuilt.ID, "--unchanged-types", c.getAddressFlag())
 	c.runBridge("deploy", c.recording.getPath(scriptName+rebuildSuffix), "--migrate", "--unchanged-types", c.getAddressFlag())
 	c.rebuiltPausedDeployment = rebuilt.ID
+	if c.recording.FormatVersion < firstVersionWithFetchIDs {
+		c.forgetKeysOfLaterTransactions()
+	}
+}
+
+// forgetKeysOfLaterTransactions follows a migration to an SDK that derives the idempotency keys of new transactions differently.
+func (c *scriptCluster) forgetKeysOfLaterTransactions() {
+	for body, request := range c.bank.copyRequests() {
+		if request.IsProcessed {
+			continue
+		}
+		found, err := c.client.Lookup(c.ctx, strings.Fields(body)[0])
+		c.requireNoError(err)
+		if found[0].Status == client.StatusNotFound {
+			c.bank.mutex.Lock()
+			delete(c.bank.requests, body)
+			c.bank.mutex.Unlock()
+		}
+	}
 }

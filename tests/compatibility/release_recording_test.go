@@ -271,6 +271,10 @@ func (c *scriptCluster) finishTransactions() {
 	if c.isRestored {
 		c.resumeRestore()
 	}
+	if c.isRestored && c.recording.FormatVersion < firstSupportedSDK {
+		c.migrateToRebuilds()
+		c.upgradeFormat()
+	}
 	c.newPausedRun().resumeDeployment()
 	c.runPhase(phaseResumption)
 	c.newCancellationRun(backupName).finishCancellation()

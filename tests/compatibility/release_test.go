@@ -239,9 +239,8 @@ func (w *workspace) finishRestore(source string, recorded *recording, installed 
 	w.runOnStoredData(recorded.FormatVersion, "restore", "dev", source, "--data-dir", clusterName)
 	c := w.startScriptCluster(installed.present, recorded, w.startBank(bankRefusing, recorded.Requests), recorded.BackupTimestamps)
 	c.isRestored = true
-	if recorded.FormatVersion < formatversion.Previous {
-		c.migrateToRebuilds()
-		c.upgradeFormat()
+	if recorded.FormatVersion >= firstSupportedSDK && recorded.FormatVersion < formatversion.Previous {
+		c.upgradeFormat() // An unfinished restore converts too.
 	}
 	c.finishTransactions()
 	c.finishTimers(installed)
@@ -250,6 +249,10 @@ func (w *workspace) finishRestore(source string, recorded *recording, installed 
 
 // resumeRestore repeats the writes that followed the backup, releases both endpoints and starts the timers.
 func (c *scriptCluster) resumeRestore() {
+	run := c.runReprise
+	if c.recording.FormatVersion < firstSupportedSDK {
+		run = c.runBridge
+	}
 	c.newLoad(recordedLoadName, "idempotent").repeatStarts(c.recording.LoadCount)
 	c.newCancellationRun(clusterName).startPayment()
 	// The request of a transaction that was cancelled before the cut is an orphan.
@@ -266,7 +269,7 @@ func (c *scriptCluster) resumeRestore() {
 			}
 		}
 		c.requireNoError(os.WriteFile(c.getPath(endpoint+".jsonl"), lines.Bytes(), 0o600))
-		c.runReprise("restore", "release", endpoint, "--processed", endpoint+".jsonl", c.getAddressFlag())
+		run("restore", "release", endpoint, "--processed", endpoint+".jsonl", c.getAddressFlag())
 	}
 	held, err := c.client.ListHeldRequests(c.ctx)
 	c.requireNoError(err)
@@ -274,9 +277,9 @@ func (c *scriptCluster) resumeRestore() {
 		if !request.IsInDoubt {
 			c.Errorf("%+v is still held, and not in doubt", request)
 		}
-		c.runReprise("tx", "resolve", request.TransactionID, "--key", request.Key, "--attempt", request.Attempt, "--send", c.getAddressFlag())
+		run("tx", "resolve", request.TransactionID, "--key", request.Key, "--attempt", request.Attempt, "--send", c.getAddressFlag())
 	}
-	c.runReprise("restore", "resume", c.getAddressFlag())
+	run("restore", "resume", c.getAddressFlag())
 }
 
 // finishTimers restarts all nodes with advanced clocks, ends the remaining transactions, and checks the audits.

@@ -74,13 +74,11 @@ func TestStepWhoseAnswerFillsTheRecordAppliesWhole(t *testing.T) {
 	}
 }
 
-func TestDefaultDeadlineOfAnEarlierSDKAbortsOnlyWithoutAPayment(t *testing.T) {
+func TestDefaultDeadlineAbortsOnlyWithoutAPayment(t *testing.T) {
 	for hasPayment, expected := range map[bool]string{false: abortcode.Deadline, true: ""} {
 		c := newPlacementCluster(t, 1)
-		manifest := c.next[0].DeploymentChanges[0].Manifest
-		manifest.Deadlines, manifest.ChecksUsedMembers = nil, false
+		c.next[0].DeploymentChanges[0].Manifest.Deadlines = nil
 		id := c.runBody(0, func(tx *reprise.Tx) error {
-			tx.AllowAbort() // The step of such an SDK has no forbids_abort either.
 			if hasPayment {
 				_ = sendPayment(tx)
 			}
