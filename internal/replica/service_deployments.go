@@ -201,6 +201,10 @@ func (s *DeploymentService) ActivateDeployment(id string, done func(*Deployment,
 		done(nil, err)
 		return
 	}
+	if deployment.Manifest.GetProtocolVersion() == 0 { // The conversion has removed its manifest.
+		done(nil, request.NewError(request.FailedPrecondition, "id: deployment %.6x is from one of the first three SDKs, and is kept only for audits", deployment.Digest))
+		return
+	}
 	// StageDeployment has already waited for the replicas beyond a majority.
 	s.waitForCopies(deployment.Number, s.loop.Now()-stagingCopyTimeout, func(err *request.Error) {
 		if err != nil {

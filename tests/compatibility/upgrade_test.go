@@ -92,7 +92,7 @@ func TestValuesOfTheFirstSDKSurviveItsMigrationAndTheUpgrade(t *testing.T) {
 	c.requireDryRun(oldBuild, true, 1, 0, "")
 	c.upgradeFormat()
 	c.requireRefusal("one of the first three SDKs", "deploy", oldBuild, address)
-	c.requireRefusal("", "deployment", "rollback", fmt.Sprintf("%x", sha256.Sum256(c.readFile(oldBuild))), address)
+	c.requireRefusal("kept only for audits", "deployment", "rollback", fmt.Sprintf("%x", sha256.Sum256(c.readFile(oldBuild))), address)
 	c.requireMigration(newRenamedBuild, 0, 1, `"Surcharge"`)
 	c.requireMigration(newSwappedBuild, 0, 1, `"Base"`)
 	c.requireReceipt(newBuild, "migrated", oldOrder, newOrder, newOrder, mixedOrder)
