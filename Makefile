@@ -5,7 +5,7 @@ SOAK_FLAGS :=
 PACKAGE_DIRECTORY := bin/packages
 TOOL := $(GO) tool -modfile=tools/go.mod
 
-.PHONY: build bridge clients demo dist nginx postgres seaweedfs test test-race promise-check soak lint lint-go lint-python lint-shell lint-typescript generate clean
+.PHONY: build bridge clients demo dist nginx postgres seaweedfs test test-compile test-race test-release promise-check soak lint lint-go lint-python lint-shell lint-typescript generate clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
@@ -47,18 +47,23 @@ nginx:
 	{ test "$$(id -u)" = 0 && apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends nginx; } || \
 	echo 'The tests with nginx are skipped, because it is not installed.'
 
-# The number of packages that run clusters at the same time.
-CLUSTER_TEST_JOBS := $(shell test "$$(nproc)" -ge 16 && echo 3 || echo 1)
-# The limit for one package.
-TEST_TIMEOUT := $(shell test "$$(nproc)" -ge 16 && echo 30m || echo 3h)
+# These are the settings of `make dist` and `reprise deploy`. With them, the tests, the linters, the programs and the earlier
+# releases share their compiled packages.
+lint-go lint-shell promise-check test test-compile test-release: export CGO_ENABLED := 0
+lint-go lint-shell promise-check test test-compile test-release: export GOFLAGS := $(shell $(GO) env GOFLAGS) -trimpath
 
-# Tests that start clusters run after the others. Those with an open-loop load have the machine to themselves.
-# The two longest packages start first. No result is cached, because Go does not know the sources of the nodes that tests build.
+# docs/testing.md describes the test targets.
 test: nginx postgres seaweedfs
-	$(GO) test -timeout $(TEST_TIMEOUT) $$($(GO) list ./... | grep -v -e /tests/ -e /cmd/freight)
-	$(GO) test -count 1 -p $(CLUSTER_TEST_JOBS) -timeout $(TEST_TIMEOUT) ./tests/endtoend ./tests/manual $$($(GO) list ./tests/... | grep -v '/promisecheck$$')
-	$(GO) test -count 1 -p 1 -timeout $(TEST_TIMEOUT) ./cmd/freight ./tests/promisecheck
-	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
+	tests/run.sh ./...
+
+# Only fills the build cache.
+test-compile:
+	$(GO) list -deps -export -test ./... >/dev/null
+
+# Runs every package that has a file with the build tag release, and plants the known bugs in the simulator.
+test-release: nginx postgres seaweedfs
+	GOFLAGS="$$GOFLAGS -tags=release" tests/run.sh $(sort $(dir $(shell grep -l '^//go:build .*release' $(call find_sources,*.go))))
+	$(GO) run ./internal/testing/simulator/cmd/plant
 
 # The packages whose code or tests run several goroutines.
 RACE_PACKAGES := . ./client ./reprisetest $(addprefix ./internal/, \
@@ -93,8 +98,8 @@ lint: lint-go lint-python lint-shell lint-typescript
 
 lint-go:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }
-	$(GO) vet ./...
-	$(TOOL) staticcheck ./...
+	$(GO) vet -tags release ./...
+	$(TOOL) staticcheck -tags release ./...
 	$(GO) mod tidy -diff
 
 # Lists the files that match the pattern $(1), without dependencies and build output.

@@ -94,3 +94,9 @@ require (
 	golang.org/x/exp v0.0.0-20230626212559-97b1e661b5df // indirect
 	golang.org/x/mod v0.42.0 // indirect
 )
+
+ignore (
+	./bin
+	./dist
+	node_modules
+)

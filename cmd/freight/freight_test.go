@@ -19,6 +19,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/freight/runner"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/testing/testbuild"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -33,8 +34,8 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binaryDirectory)
-	if output, err := exec.Command("go", "build", "-o", binaryDirectory, ".", "../reprise", "../../internal/freight/soak/nextversion").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("go build: %v\n%s", err, output))
+	if err := testbuild.BuildAll(context.Background(), binaryDirectory, ".", "../reprise", "../../internal/freight/soak/nextversion"); err != nil {
+		panic(err)
 	}
 	m.Run()
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -22,6 +21,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/testing/testbuild"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/tests/bankcheck/schema"
 )
@@ -73,10 +73,8 @@ func TestBankAndLedgerAgreeUnderFaults(t *testing.T) {
 
 func startCheck(t *testing.T) *check {
 	directory := t.TempDir()
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-s", "-o", directory, "../../cmd/reprise", "./program").CombinedOutput()
-	if err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	err := testbuild.BuildAll(t.Context(), directory, "../../cmd/reprise", "./program")
+	testkit.RequireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(*roundCount+2)*contractTimeout)
 	t.Cleanup(cancel)
 	c := &check{T: t, ctx: ctx, executable: filepath.Join(directory, "reprise")}

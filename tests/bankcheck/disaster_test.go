@@ -22,6 +22,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/testing/testbuild"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 	"github.com/gendry-freight/reprise/tests/bankcheck/schema"
@@ -83,9 +84,7 @@ func TestBankAndLedgerAgreeAfterDisasters(t *testing.T) {
 		t.Skip("-disasters is not set")
 	}
 	d, binaryDirectory := &disasterDrill{T: t}, t.TempDir()
-	if output, err := exec.Command("go", "build", "-o", binaryDirectory+"/", "../../cmd/reprise", "../../cmd/freight", "./program").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	testkit.RequireNoError(t, testbuild.BuildAll(t.Context(), binaryDirectory, "../../cmd/reprise", "../../cmd/freight", "./program"))
 	server := httptest.NewServer(&d.bank)
 	t.Cleanup(server.Close)
 	d.config = localcluster.Config{

@@ -101,6 +101,7 @@ func (s storedSnapshot) rewriteBalance() {
 }
 
 func TestBalanceAlteredOnDiskIsDetectedAndRebuilt(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		alter         func(storedSnapshot)
 		expectedCause string

@@ -22,6 +22,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/auth/token"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -216,9 +217,13 @@ func TestClientsKeepTheirCredentialsAfterARestoreFromTheArchive(t *testing.T) {
 	d.requireNoError(os.Rename(archiveDirectory, archiveDirectory+"-unreachable"))
 	// The command begins at slot 0. If that does not lead, the client ends the attempt there, and so reports an unknown outcome.
 	const cause = "the revocation is in effect, but the archive has not stored it"
+	statusBefore, errBefore := d.cluster.GetNodeStatus(d.ctx, platform.NodeID{})
 	output := revokeSubject(false, cause, "early")
-	if !strings.Contains(output, "failed_precondition: "+cause) && !strings.Contains(output, "outcome_unknown: "+routing.UnknownOutcomePrefix+cause) {
-		t.Errorf("the output is %q, expected failed_precondition, or outcome_unknown after an ended attempt", output)
+	statusAfter, errAfter := d.cluster.GetNodeStatus(d.ctx, platform.NodeID{})
+	hasLed := errBefore == nil && errAfter == nil && statusBefore.Serving && statusAfter.Serving && statusBefore.Term == statusAfter.Term
+	isUnknown := strings.Contains(output, "outcome_unknown: "+routing.UnknownOutcomePrefix+cause)
+	if !strings.Contains(output, "failed_precondition: "+cause) && (hasLed || !isUnknown) {
+		t.Errorf("the output is %q and hasLed is %t, expected failed_precondition, or outcome_unknown if slot 0 has not led", output, hasLed)
 	}
 	d.requireNoError(os.Rename(archiveDirectory+"-unreachable", archiveDirectory))
 	revokeSubject(true, "", "early")

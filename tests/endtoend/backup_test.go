@@ -83,6 +83,7 @@ func (h *harness) createBackupWithFailures(directory string) {
 }
 
 func TestBackupUnderLoadRestoresEveryContract(t *testing.T) {
+	t.Parallel()
 	feed := startCountedFeed(t)
 	config := feed.newConfig(2)
 	h := startCluster(t, config)
@@ -177,6 +178,7 @@ func (h *harness) checkRestoredCluster(c *programCluster, acknowledged acknowled
 }
 
 func TestBackupOutlastsItsLeaderAndNeedsItsScope(t *testing.T) {
+	t.Parallel()
 	config := localcluster.Config{Secure: true}
 	h := startCluster(t, config)
 	h.depositFunds("account", 7)
@@ -217,6 +219,7 @@ func TestBackupOutlastsItsLeaderAndNeedsItsScope(t *testing.T) {
 }
 
 func TestOperatorDecidesAboutDeadlinesAndRequests(t *testing.T) {
+	t.Parallel()
 	feed := startCountedFeed(t)
 	feed.endpoint.Idempotent = false
 	config := feed.newConfig(1)

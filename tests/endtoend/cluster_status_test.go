@@ -69,6 +69,7 @@ func isClusterHealthy(status *reprisev1.ClusterStatus) bool {
 }
 
 func TestClusterStatusAndHealthEndpointsThroughFailures(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t, localcluster.Config{GroupCount: 2})
 	observer, paused := platform.NodeID{Group: 1, Slot: 0}, platform.NodeID{Group: 1, Slot: 4}
 	address := h.cluster.GetTopology().GetNode(observer).Client

@@ -34,11 +34,13 @@ func openMockTransaction(t *testing.T, description *reprisev1.TransactionDescrip
 }
 
 func TestConsoleKeepsTheDigitsOfNumbers(t *testing.T) {
+	t.Parallel()
 	b := openMockTransaction(t, &reprisev1.TransactionDescription{}, "[99999999999999.99,1.000000000000000001,19.90,1e400,-0,9007199254740993,19.5]")
 	b.waitForTexts("pre", "99999999999999.99,", "1.000000000000000001,", "19.90,", "1e400,", "-0,", "9007199254740993,", "19.5")
 }
 
 func TestConsoleKeepsRepeatedSpaces(t *testing.T) {
+	t.Parallel()
 	b := openMockTransaction(t, &reprisev1.TransactionDescription{
 		Waits: []*reprisev1.TransactionWait{{
 			Kind:              reprisev1.WaitKind_WAIT_KIND_MESSAGE,

@@ -47,6 +47,7 @@ func buildMockStatus(second uint64, epoch int64) *reprisev1.ClusterStatus {
 
 // This test covers responses that a small real cluster does not produce on demand.
 func TestConsoleWithMockResponses(t *testing.T) {
+	t.Parallel()
 	b := startBrowser(t)
 	mux := http.NewServeMux()
 	mux.Handle(console.Path, console.NewHandler())

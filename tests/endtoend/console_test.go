@@ -31,6 +31,7 @@ import (
 func buildTransactionLink(id string) string { return "#/transaction?id=" + url.QueryEscape(id) }
 
 func TestConsoleShowsTransactions(t *testing.T) {
+	t.Parallel()
 	b := startBrowser(t)
 	failingFeed := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		response.WriteHeader(http.StatusServiceUnavailable)
@@ -231,6 +232,7 @@ func TestConsoleRequiresTheScopeInspect(t *testing.T) {
 }
 
 func TestPageOfAnotherOriginCannotDriveANode(t *testing.T) {
+	t.Parallel()
 	b := startBrowser(t)
 	h := startCluster(t, localcluster.Config{})
 	baseURL := h.cluster.GetBaseURL(platform.NodeID{})

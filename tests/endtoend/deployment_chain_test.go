@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -17,18 +16,13 @@ import (
 func TestChainOfChildrenKeepsItsDeployment(t *testing.T) {
 	t.Parallel()
 	const groupCount, maxPauseCount = 3, 4
-	path := filepath.Join(t.TempDir(), "chain")
-	buildChain := func(version string) {
-		command := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-s -X main.version="+version, "-o", path, "./testdata/chain")
-		testkit.RequireNoError(t, command.Run())
-	}
-	buildChain("1")
-	c := startProgramCluster(t, path, localcluster.Config{GroupCount: groupCount})
+	first, second := buildTestProgram(t, "chain", "1"), buildTestProgram(t, "chain", "2")
+	c := startProgramCluster(t, first.path, localcluster.Config{GroupCount: groupCount})
 	h := &harness{T: t, ctx: c.ctx, cluster: c.nodes, client: c.client}
 	h.startTransaction("installment-1", "installment", map[string]any{"version": "1", "index": 1, "last_index": 10_000, "sleep_ms": 50})
-	buildChain("2")
-	content, err := os.ReadFile(path)
+	content, err := os.ReadFile(second.path)
 	h.requireNoError(err)
+	path := filepath.Join(t.TempDir(), "chain")
 	// Each appended byte gives another deployment ID.
 	for range 5 {
 		content = append(content, 0)

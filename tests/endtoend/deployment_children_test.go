@@ -28,6 +28,7 @@ func findParentID(prefix string, childGroup int) string {
 }
 
 func TestRollbackAbortsNoParent(t *testing.T) {
+	t.Parallel()
 	first, second := buildVersion(t, "1"), buildVersion(t, "2")
 	h, _ := startVersionedCluster(t, first)
 	h.requireCommand(true, second.id, "deploy", second.path)

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -36,11 +35,7 @@ func buildVersion(t *testing.T, version string) versionedBuild {
 
 func buildTestProgram(t *testing.T, name, version string) versionedBuild {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), name)
-	command := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-s -X main.version="+version, "-o", path, "./testdata/"+name)
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	path := buildExecutable(t, "testdata/"+name, "-X main.version="+version)
 	content, err := os.ReadFile(path)
 	testkit.RequireNoError(t, err)
 	return versionedBuild{path, fmt.Sprintf("%x", sha256.Sum256(content))}
@@ -98,6 +93,7 @@ func (h *harness) countExecutables(build versionedBuild) (fileCount int) {
 }
 
 func TestDeploymentCommands(t *testing.T) {
+	t.Parallel()
 	first, second := buildVersion(t, "1"), buildVersion(t, "2")
 	h, _ := startVersionedCluster(t, first)
 	h.requireCommand(false, "no stored deployment precedes", "deployment", "rollback")
@@ -183,6 +179,7 @@ func (h *harness) activateInGroup(group int, id string) {
 }
 
 func TestMigrationUnderLoad(t *testing.T) {
+	t.Parallel()
 	first, second := buildVersion(t, "1"), buildVersion(t, "2")
 	h, c := startVersionedCluster(t, first)
 	starts := make([]client.StartRequest, *migrationCount)

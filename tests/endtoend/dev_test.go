@@ -23,6 +23,7 @@ func countProcesses(text string) (count int) {
 }
 
 func TestDevDeploysDirectoryAndLeavesNoProcess(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	for i, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGINT} {
 		h := newHarness(t)

@@ -19,6 +19,7 @@ import (
 )
 
 func TestEndpointSecretsAreInNoFileLogOrAnswer(t *testing.T) {
+	t.Parallel()
 	const inline, query, file, variable = "inline-4f1b9c27d0e8a365", "query-93c1e7a0b5d2f846", "file-7d20c4e9a1f6b358", "variable-c58e2b07f3a9"
 	// The service quotes the request in an error, in a successful reply, and in a malformed one.
 	service := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {

@@ -80,6 +80,7 @@ func listShipmentAccounts(prefix string) []string {
 }
 
 func TestShipmentsPayAllCarriersAtomicallyAcrossFailover(t *testing.T) {
+	t.Parallel()
 	c := startProgramCluster(t, "../../examples/shipment", localcluster.Config{GroupCount: 2})
 	const shipmentCount = 200
 	var reader errgroup.Group
@@ -167,6 +168,7 @@ func runAuction(c *programCluster, prefix string, bookingCount int, afterOpening
 }
 
 func TestAuctionSellsEachSlotOnceAcrossFailover(t *testing.T) {
+	t.Parallel()
 	c := startProgramCluster(t, "../../examples/auction", localcluster.Config{GroupCount: 2})
 	runAuction(c, "", 1000, func() { c.killLeader(c.client.GetHomeGroup("voyage")) })
 }

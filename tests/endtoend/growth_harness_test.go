@@ -15,7 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-var buildGrowthProgram = newSharedBuild("growth", "./testdata/growth", "")
+var buildGrowthProgram = newSharedBuild("./testdata/growth", "")
 
 // growthJob mirrors the input of testdata/growth.
 type growthJob struct {

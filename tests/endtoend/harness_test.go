@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/admin/clientflags"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/testing/testbuild"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -29,8 +29,8 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	status := 1
-	if output, err := exec.Command("go", "build", "-o", binaryDirectory+"/", "../../cmd/...", "./testdata/program").CombinedOutput(); err != nil {
-		fmt.Printf("go build: %v\n%s", err, output)
+	if err := testbuild.BuildAll(context.Background(), binaryDirectory, "../../cmd/reprise", "../../cmd/freight", "./testdata/program"); err != nil {
+		fmt.Println(err)
 	} else {
 		status = m.Run()
 	}

@@ -121,6 +121,7 @@ func (h inspectionHarness) postInspection(node platform.NodeID, method, body str
 }
 
 func TestDescribeExplainsEachKindOfWait(t *testing.T) {
+	t.Parallel()
 	var isHealthy atomic.Bool
 	feed := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		if !isHealthy.Load() {
@@ -196,6 +197,7 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 }
 
 func TestDescribeShowsWaitingCancellation(t *testing.T) {
+	t.Parallel()
 	var isRequested atomic.Bool
 	releaseReply := make(chan struct{})
 	feed := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
@@ -223,6 +225,7 @@ func TestDescribeShowsWaitingCancellation(t *testing.T) {
 }
 
 func TestInspectionNamesAnUnreachableGroup(t *testing.T) {
+	t.Parallel()
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 3})
 	key, waiter, remote := h.findName("key", 1), h.findName("waiter", 0), h.findName("remote", 1)
 	// A transaction prepares only outside of its home group.

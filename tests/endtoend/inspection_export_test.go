@@ -87,6 +87,7 @@ func (c *programCluster) exportPoints(name string, afterBatch func(number int)) 
 }
 
 func TestExportConservesTheSumUnderCrossGroupTransfers(t *testing.T) {
+	t.Parallel()
 	const keyCount, amount = 4000, 1000
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 3})
 	c := h.programs

@@ -38,6 +38,7 @@ func (c *programCluster) listAllPages(request *reprisev1.ListTransactionsRequest
 }
 
 func TestListPagesInOrderAcrossGroupsAndLeaders(t *testing.T) {
+	t.Parallel()
 	const openCount, committedCount, abortedCount = 3000, 700, 300
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 2})
 	finished := make([]client.StartRequest, committedCount+abortedCount)
@@ -112,6 +113,7 @@ func TestListPagesInOrderAcrossGroupsAndLeaders(t *testing.T) {
 }
 
 func TestTransactionCommandsKeepIntegersAndTextExact(t *testing.T) {
+	t.Parallel()
 	const maximum, beyondFloat = "9223372036854775807", "9007199254740993"
 	const hostileID = "x\x1b[31m\tred\n\u202e"
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 1})

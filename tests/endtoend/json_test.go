@@ -31,6 +31,7 @@ func (h *harness) postJSON(method, body string, expectedStatus int, expectedText
 }
 
 func TestContractWithJSONAndBadInput(t *testing.T) {
+	t.Parallel()
 	var requestCount atomic.Int32
 	feed := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		requestCount.Add(1)

@@ -15,7 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-var buildParentProgram = newSharedBuild("parent", "./testdata/parent", "")
+var buildParentProgram = newSharedBuild("./testdata/parent", "")
 
 // childStart mirrors the type of testdata/parent.
 type childStart struct {

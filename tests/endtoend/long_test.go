@@ -12,6 +12,7 @@ import (
 )
 
 func TestExceededLimitAbortsWithItsNameAndValue(t *testing.T) {
+	t.Parallel()
 	c := startProgramCluster(t, "testdata/long", localcluster.Config{GroupCount: 2})
 	// Each pair is a size just within the limit and one just beyond it.
 	for _, test := range []struct {
@@ -42,6 +43,7 @@ func TestExceededLimitAbortsWithItsNameAndValue(t *testing.T) {
 }
 
 func TestTransactionWithThousandSuspensionsSurvivesFailover(t *testing.T) {
+	t.Parallel()
 	c := startProgramCluster(t, "testdata/long", localcluster.Config{GroupCount: 1})
 	receiver := client.StartRequest{ID: "receiver", Program: "receive", Input: 1000}
 	c.startAll(receiver)

@@ -20,6 +20,7 @@ import (
 )
 
 func TestReinitializedGroupDoesNotServe(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t, localcluster.Config{GroupCount: 2})
 	var accounts [2]string
 	for index := range 16 {

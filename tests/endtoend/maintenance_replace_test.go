@@ -164,6 +164,7 @@ func TestClientSurvivesTheReplacementOfAllMachines(t *testing.T) {
 }
 
 func TestClusterInitFor240Machines(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	machines, machinesPath, output := "\ufeff# The machines.\r\n\r\n", filepath.Join(directory, "machines"), filepath.Join(directory, "cluster")
 	for index := range 240 {

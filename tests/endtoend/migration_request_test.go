@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -116,9 +114,7 @@ func TestMigrationKeepsTheEmptyReplyType(t *testing.T) {
 }
 
 func buildAbortsVariant(t *testing.T, variant string) (path string) {
-	path = filepath.Join(t.TempDir(), variant)
-	testkit.RequireNoError(t, exec.CommandContext(t.Context(), "go", "build", "-o", path, "-ldflags=-X main.variant="+variant, "./testdata/aborts").Run())
-	return path
+	return buildExecutable(t, "testdata/aborts", "-X main.variant="+variant)
 }
 
 // The source's check of the reply lasts until its worker's limit. If the reply precedes the migration all the same, the source

@@ -1,18 +1,14 @@
 package endtoend
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 const (
@@ -24,27 +20,14 @@ const (
 )
 
 var (
-	buildOrderingProgram      = newSharedBuild("ordering", "./testdata/ordering", "")
-	buildLaterOrderingProgram = newSharedBuild("ordering-usd", "./testdata/ordering", "-X main.currencies=EUR,USD")
-	buildBackdatedNode        = newSharedBuild("reprise-backdated", "../../cmd/reprise", backdatingFlag)
+	buildOrderingProgram      = newSharedBuild("./testdata/ordering", "")
+	buildLaterOrderingProgram = newSharedBuild("./testdata/ordering", "-X main.currencies=EUR,USD")
+	buildBackdatedNode        = newSharedBuild("../../cmd/reprise", backdatingFlag)
 )
 
-// newSharedBuild returns a function that builds a package on its first call, and returns the executable's path.
-func newSharedBuild(name, packagePath, linkerFlags string) func(testing.TB) string {
-	buildOnce := sync.OnceValues(func() (string, error) {
-		path := filepath.Join(binaryDirectory, name)
-		output, err := exec.Command("go", "build", "-ldflags=-s "+linkerFlags, "-o", path, packagePath).CombinedOutput()
-		if err != nil {
-			return "", fmt.Errorf("go build %s: %w\n%s", packagePath, err, output)
-		}
-		return path, nil
-	})
-	return func(t testing.TB) string {
-		t.Helper()
-		path, err := buildOnce()
-		testkit.RequireNoError(t, err)
-		return path
-	}
+// newSharedBuild returns a function that calls buildExecutable.
+func newSharedBuild(packagePath, linkerFlags string) func(testing.TB) string {
+	return func(t testing.TB) string { return buildExecutable(t, packagePath, linkerFlags) }
 }
 
 // waitSequence mirrors the input of the programs in testdata/ordering.

@@ -13,6 +13,7 @@ import (
 const largeDocumentBytes = 60_000
 
 func TestJobWaitsAtAFullBufferUntilAProgramDrainsIt(t *testing.T) {
+	t.Parallel()
 	for name, home := range map[string]int{"own group": 1, "other group": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -13,7 +13,6 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/admin/clientflags"
 	"github.com/gendry-freight/reprise/internal/localcluster"
-	"github.com/gendry-freight/reprise/internal/program/programbuild"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -27,12 +26,12 @@ type programCluster struct {
 
 func startProgramCluster(t testing.TB, programPath string, config localcluster.Config) *programCluster {
 	t.Helper()
+	executable := loadProgram(t, programPath)
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	t.Cleanup(cancel)
-	executable, err := programbuild.Load(ctx, programPath)
-	testkit.RequireNoError(t, err)
 	config.Binary, config.Directory = filepath.Join(binaryDirectory, "reprise"), t.TempDir()
 	c := &programCluster{TB: t, ctx: ctx, nodes: startNodes(ctx, t, config)}
+	var err error
 	c.client, err = client.New(ctx, c.nodes.GetClientAddresses(), clientflags.GetOptions(c.nodes.GetCredentials())...)
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { _ = c.client.Close() })

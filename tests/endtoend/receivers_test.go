@@ -43,6 +43,7 @@ func killKeyOwner(c *programCluster, key string) func() {
 }
 
 func TestCompetingReceiversMatchOnceThroughFailover(t *testing.T) {
+	t.Parallel()
 	c := startProgramCluster(t, "testdata/long", localcluster.Config{GroupCount: 2})
 	runCompetition(c, "key", 5000, killKeyOwner(c, "key"))
 }

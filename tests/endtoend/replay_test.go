@@ -85,6 +85,7 @@ func TestSoleMismatchingReplicaIsExcludedAndGivesUpLeadership(t *testing.T) {
 }
 
 func TestMisbehavingProgramAbortsAlone(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t, localcluster.Config{GroupCount: 1})
 	h.depositFunds("alice", 1000)
 	expectedCodes := map[string]string{

@@ -11,7 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 )
 
-var buildMovesProgram = newSharedBuild("moves", "./testdata/moves", "")
+var buildMovesProgram = newSharedBuild("./testdata/moves", "")
 
 // terminateTogether ends up to 64 transactions in one log entry.
 func (h inspectionHarness) terminateTogether(requests []client.StartRequest) {

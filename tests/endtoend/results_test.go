@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -34,13 +32,7 @@ type (
 // deployResultPrograms deploys testdata/results with namePrefix before the names of its counters and maps.
 func (h *harness) deployResultPrograms(namePrefix string) client.Deployment {
 	h.Helper()
-	path, linkerFlags := filepath.Join(h.TempDir(), "results"), "-ldflags=-s -X main.namePrefix="+namePrefix
-	command := exec.CommandContext(h.ctx, "go", "build", linkerFlags, "-o", path, "./testdata/results")
-	output, err := command.CombinedOutput()
-	if err != nil {
-		h.Fatalf("go build: %v\n%s", err, output)
-	}
-	executable, err := os.ReadFile(path)
+	executable, err := os.ReadFile(buildExecutable(h.T, "testdata/results", "-X main.namePrefix="+namePrefix))
 	h.requireNoError(err)
 	deployment, err := h.client.Deploy(h.ctx, executable)
 	h.requireNoError(err)

@@ -29,6 +29,7 @@ func (b *delayedBody) Read(buffer []byte) (int, error) {
 }
 
 func TestRequestWhoseBodyFollowsTheRevocationIsRefused(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t, localcluster.Config{Secure: true})
 	token, tokenPath := h.createToken("gateway", "--scope=start")
 	const start = `{"id":"late","program":"deposit","input":{"account":"a","amount":1}}`

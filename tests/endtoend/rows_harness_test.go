@@ -13,7 +13,7 @@ import (
 
 const documentBytes = 50_000
 
-var buildRowsProgram = newSharedBuild("rows", "./testdata/rows", "")
+var buildRowsProgram = newSharedBuild("./testdata/rows", "")
 
 // rowsHarness runs the programs of testdata/rows.
 type rowsHarness struct {

@@ -100,6 +100,7 @@ func (h *harness) requireErrorCode(err error, expected client.Code, expectedText
 }
 
 func TestCarrierTokenIsConfinedOnEveryNode(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t, localcluster.Config{
 		GroupCount: 2, Secure: true, NodeArguments: []string{"--enable-profiling"},
 		Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: startQuoteFeed(t)},
@@ -238,6 +239,7 @@ func TestRevocationEndsCallsAndReachesANodeWithAnEmptyDisk(t *testing.T) {
 }
 
 func TestThreeRestartedNodesAcceptTokensUntilTheyExpire(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t, localcluster.Config{Secure: true})
 	token, _ := h.createToken("carrier-7", ownKeyScope)
 	nodes := h.cluster.GetTopology().ListNodeIDs()
@@ -270,6 +272,7 @@ func TestThreeRestartedNodesAcceptTokensUntilTheyExpire(t *testing.T) {
 }
 
 func TestWrongCredentialsAreRefusedAndCertificatesAreRenewed(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t, localcluster.Config{Secure: true})
 	node, directory, topologyFlag := platform.NodeID{}, h.cluster.GetCredentialsDirectory(), "--topology="+h.cluster.GetTopologyPath()
 	address, adminToken := h.cluster.GetClientAddresses()[0], h.cluster.GetCredentials().Token
@@ -321,6 +324,7 @@ func TestWrongCredentialsAreRefusedAndCertificatesAreRenewed(t *testing.T) {
 }
 
 func TestWebPageCannotDriveALoopbackNode(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t, localcluster.Config{NodeArguments: []string{"--enable-profiling"}})
 	const start = `{"id":"d","program":"deposit","input":{"account":"page","amount":1}}`
 	node := platform.NodeID{}

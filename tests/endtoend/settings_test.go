@@ -16,6 +16,7 @@ import (
 const longRetention = topology.Duration(720 * time.Hour)
 
 func TestStatusNamesNodeWithOtherSettings(t *testing.T) {
+	t.Parallel()
 	h := startCluster(t, localcluster.Config{Settings: topology.Settings{Retention: longRetention, MaxBacklog: 9000}})
 	changed, id := h.cluster.GetTopology().Clone(), platform.NodeID{Slot: 3}
 	changed.Settings.MaxBacklog = 0
@@ -30,6 +31,7 @@ func TestStatusNamesNodeWithOtherSettings(t *testing.T) {
 }
 
 func TestRestoreDoesNotShortenRetentionByDefault(t *testing.T) {
+	t.Parallel()
 	h, directory := startCluster(t, localcluster.Config{Settings: topology.Settings{Retention: longRetention}}), t.TempDir()
 	_, err := h.client.CreateBackup(h.ctx, directory, client.BackupOptions{})
 	h.requireNoError(err)

@@ -41,6 +41,7 @@ func startQuoteFeed(t testing.TB) topology.Endpoint {
 }
 
 func TestExportedTransactionVerifiesWithoutTheCluster(t *testing.T) {
+	t.Parallel()
 	const source = "../../examples/freight"
 	endpoint := startQuoteFeed(t)
 	directory := t.TempDir()

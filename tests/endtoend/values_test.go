@@ -6,8 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -25,11 +23,7 @@ func TestValuesMeanWhatEncodingJSONSays(t *testing.T) {
 		_, _ = writer.Write(body)
 	}))
 	defer echo.Close()
-	executable := filepath.Join(t.TempDir(), "relay")
-	output, err := exec.Command("go", "build", "-o", executable, "./testdata/relay").CombinedOutput()
-	if err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	executable := buildExecutable(t, "testdata/relay", "")
 	endpoints := map[string]topology.Endpoint{relay.Echo.GetName(): {URL: echo.URL, Idempotent: true}}
 	h := startCluster(t, localcluster.Config{GroupCount: 2, Endpoints: endpoints})
 	h.requireCommand(true, "", "deploy", executable)

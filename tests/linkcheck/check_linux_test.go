@@ -9,7 +9,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,6 +19,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/testing/testbuild"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -115,10 +115,8 @@ func repeatClient(count int, runOperation func()) []func() {
 
 func startCheck(t *testing.T) *check {
 	directory, clusterDirectory := t.TempDir(), t.ArtifactDir()
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", directory, "../../cmd/reprise", "./program").CombinedOutput()
-	if err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	err := testbuild.BuildAll(t.Context(), directory, "../../cmd/reprise", "./program")
+	testkit.RequireNoError(t, err)
 	c := &check{
 		T: t, ctx: t.Context(), executable: filepath.Join(directory, "reprise"), network: createNetwork(t, listNodes()),
 		checkedCounts: map[string]int{}, violationCounts: map[string]int{}, latencies: map[string]time.Duration{},

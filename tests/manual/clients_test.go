@@ -93,6 +93,7 @@ call Wait '{"id":"%[1]s"}'
 }
 
 func TestClientsSettleContracts(t *testing.T) {
+	t.Parallel()
 	skipWithoutCommands(t, "git", "curl", "npm")
 	const curlDeposit, typeScriptDeposit = 500_000, 1<<53 + 1
 	const scriptEscrow = 160_000

@@ -1,3 +1,5 @@
+//go:build release
+
 package manual
 
 import (
@@ -39,7 +41,7 @@ func TestInstallationFromGitRunsTheDemoAndTheTutorial(t *testing.T) {
 	s.requireWorkingInstallation()
 
 	s.runSections(installationPage, "Writing programs")
-	s.runSections("tutorial.md", "Write the program", "Test it", "Run it", "Release a new version", "Audit a transaction")
+	s.followTutorial()
 	s.runScript("go version -m rental-v1\n# dep...github.com/gendry-freight/reprise..." + releaseVersion + "...h1:")
 }
 

@@ -3,6 +3,7 @@ package manual
 import "testing"
 
 func TestOperationsRunbook(t *testing.T) {
+	t.Parallel()
 	skipWithoutCommands(t, "git", "curl", "npm")
 	s := startShell(t, createRepository(t))
 	s.runScript("go install ./cmd/...")

@@ -125,23 +125,32 @@ func compileExpectedOutput(script string) *regexp.Regexp {
 // runSections follows the sections of a page in docs/ that have the given headings, and returns their output.
 func (s *shell) runSections(pageName string, headings ...string) (output string) {
 	s.t.Helper()
-	page, err := os.ReadFile(filepath.Join(checkoutDirectory, "docs", pageName))
-	testkit.RequireNoError(s.t, err)
 	for _, heading := range headings {
-		_, section, _ := strings.Cut(s.portReplacer.Replace(string(page)), "\n## "+heading+"\n")
-		section, _, _ = strings.Cut(section, "\n## ")
-		blocks := blockPattern.FindAllStringSubmatch(section, -1)
-		if len(blocks) == 0 {
-			s.t.Fatalf("%s has no section %q with a code block", pageName, heading)
-		}
-		for _, block := range blocks {
-			introduction, language, content := block[1], block[2], block[3]
-			if fileName := fileNamePattern.FindStringSubmatch(introduction); fileName != nil {
-				s.runScript(fmt.Sprintf("cat >%s <<'END_OF_FILE'\n%sEND_OF_FILE", fileName[1], content))
-			} else if language == "sh" {
-				output += s.runScript(content)
-			}
+		for _, script := range s.listScripts(pageName, heading) {
+			output += s.runScript(script)
 		}
 	}
 	return output
+}
+
+// listScripts returns one script for each block of a section that has commands or the content of a file.
+func (s *shell) listScripts(pageName, heading string) (scripts []string) {
+	s.t.Helper()
+	page, err := os.ReadFile(filepath.Join(checkoutDirectory, "docs", pageName))
+	testkit.RequireNoError(s.t, err)
+	_, section, _ := strings.Cut(s.portReplacer.Replace(string(page)), "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	blocks := blockPattern.FindAllStringSubmatch(section, -1)
+	if len(blocks) == 0 {
+		s.t.Fatalf("%s has no section %q with a code block", pageName, heading)
+	}
+	for _, block := range blocks {
+		introduction, language, content := block[1], block[2], block[3]
+		if fileName := fileNamePattern.FindStringSubmatch(introduction); fileName != nil {
+			scripts = append(scripts, fmt.Sprintf("cat >%s <<'END_OF_FILE'\n%sEND_OF_FILE", fileName[1], content))
+		} else if language == "sh" {
+			scripts = append(scripts, content)
+		}
+	}
+	return scripts
 }

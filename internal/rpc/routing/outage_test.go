@@ -11,6 +11,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestCallsForAFailedGroupAreBounded(t *testing.T) {
@@ -60,7 +61,9 @@ func (n recoveringNode) GetNodeStatus(context.Context) (*reprisev1.NodeStatus, e
 
 func TestWaitsAboveTheBoundOutlastAFailover(t *testing.T) {
 	// With several processors, the race detector itself crashes in this bubble (go.dev/issue/78156).
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	if testkit.IsRaceEnabled {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
 	synctest.Test(t, func(t *testing.T) {
 		var hasFailed atomic.Bool
 		topology := &reprisev1.Topology{Groups: []*reprisev1.GroupAddresses{{Addresses: []string{"unused"}}}}

@@ -17,6 +17,7 @@ const (
 
 func loadPackages(t *testing.T, config *packages.Config, patterns ...string) []*packages.Package {
 	t.Helper()
+	config.BuildFlags = []string{"-tags=release"}
 	loaded, err := packages.Load(config, patterns...)
 	testkit.RequireNoError(t, err)
 	if len(loaded) == 0 || packages.PrintErrors(loaded) > 0 {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -70,8 +69,10 @@ func findBinaryDirectory(t testing.TB) string {
 	if path, err := exec.LookPath("initdb"); err == nil {
 		return filepath.Dir(path)
 	}
-	_, sourcePath, _, _ := runtime.Caller(0)
-	for _, pattern := range []string{"/usr/lib/postgresql/*/bin/initdb", filepath.Join(sourcePath, "../../../../bin/postgres/bin/initdb")} {
+	modulePath, err := exec.Command("go", "env", "GOMOD").Output()
+	testkit.RequireNoError(t, err)
+	checkoutDirectory := filepath.Dir(strings.TrimSpace(string(modulePath)))
+	for _, pattern := range []string{"/usr/lib/postgresql/*/bin/initdb", filepath.Join(checkoutDirectory, "bin/postgres/bin/initdb")} {
 		if paths, _ := filepath.Glob(pattern); len(paths) > 0 {
 			return filepath.Dir(paths[len(paths)-1])
 		}

@@ -1,0 +1,6 @@
+//go:build !race
+
+package testkit
+
+// IsRaceEnabled reports whether the build has the race detector.
+const IsRaceEnabled = false
