@@ -1,14 +1,16 @@
 #!/usr/bin/env bash
 # Usage: tests/run.sh PACKAGE...
 # Runs the tests of the packages in three stages, which docs/testing.md describes. A failure does not stop later stages.
+# shellcheck disable=SC2329 # The loop at the end and xargs call the functions by name.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 cpu_count=$(nproc)
 if ((cpu_count >= 16)); then
-  timeout=30m package_job_count=8
+  # The other packages of the cluster stage get a quarter of the CPUs.
+  timeout=30m package_job_count=8 parallel_test_count=$((cpu_count * 3 / 4)) background_stage=isolated
 else
-  timeout=3h package_job_count=1
+  timeout=3h package_job_count=1 parallel_test_count=$cpu_count background_stage=cluster
 fi
 isolated_job_count=$((cpu_count < 10 ? 1 : cpu_count / 5))
 # `make lint` runs go vet.
@@ -60,18 +62,19 @@ run_isolated_stage() {
 run_cluster_stage() {
   local package
   for package in "${cluster_packages[@]}"; do
-    if [[ $package == ./tests/endtoend ]]; then echo "-skip '$serial_pattern' $package"; else echo "$package"; fi
-  done | xargs --no-run-if-empty -P "$package_job_count" -L 1 "${go_test[@]}" -count 1
+    if [[ $package == ./tests/endtoend ]]; then printf -- "-skip '%s' " "$serial_pattern"; fi
+    echo "$package"
+  done | xargs --no-run-if-empty -P "$package_job_count" -L 1 "${go_test[@]}" -count 1 -parallel "$parallel_test_count"
 }
 
 serial_pattern="^($(list_serial_tests | paste -s -d '|'))\$"
-unit_packages=() isolated_packages=() cluster_packages=()
+background_process="" background_packages=() unit_packages=() isolated_packages=() cluster_packages=()
 packages=$(go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}' "$@")
 module=$(go list -m)
 # The packages with the longest tests come first in their stages.
 for package in ${packages//"$module"/.}; do
   case $package in
-    ./internal/testing/simulator) unit_packages=("$package" "${unit_packages[@]}") ;;
+    ./internal/replica/engine | ./internal/testing/simulator) background_packages+=("$package") ;;
     ./tests/promisecheck) isolated_packages=("$package" "${isolated_packages[@]}") ;;
     ./cmd/freight) isolated_packages+=("$package") ;;
     ./tests/endtoend) isolated_packages=("$package" "${isolated_packages[@]}") cluster_packages=("$package" "${cluster_packages[@]}") ;;
@@ -82,7 +85,15 @@ done
 
 for stage in unit isolated cluster; do
   start_seconds=$SECONDS result=passed
-  "run_${stage}_stage" || status=1 result=FAILED
+  if [[ $stage == "$background_stage" && ${#background_packages[@]} -gt 0 ]]; then
+    # These long packages do not depend on the real clock, so they run on the CPU time that the clusters leave.
+    chrt --idle 0 "${go_test[@]}" "${background_packages[@]}" &
+    background_process=$!
+  fi
+  "run_${stage}_stage" || status=1 result=failed
   echo "The $stage stage has $result in $((SECONDS - start_seconds)) s."
 done
+[[ -z $background_process ]] || wait "$background_process" || status=1
+((status == 0)) && result=passed || result=FAILED
+echo "The tests have $result in $SECONDS s."
 exit "$status"

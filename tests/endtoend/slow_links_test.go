@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,11 +14,11 @@ import (
 
 // newLargePayment returns an input that takes 3 s on a throttled link. The heartbeats wait behind it.
 func newLargePayment() payment {
-	input := payment{From: "alice", To: "bob", Amount: 100}
-	for len(input.FaultyNode) < 3*throttledBytesPerSecond {
-		input.FaultyNode += rand.Text()
+	var padding strings.Builder
+	for padding.Len() < 3*throttledBytesPerSecond {
+		padding.WriteString(rand.Text())
 	}
-	return input
+	return payment{From: "alice", To: "bob", Amount: 100, FaultyNode: padding.String()}
 }
 
 // The leader's links would need ten minutes for these entries, and its offer of leadership would follow them.
