@@ -3,6 +3,7 @@ package endtoend
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -17,7 +18,7 @@ type buildKey struct{ packagePath, linkerFlags string }
 // builds has a func() (string, error) for each buildKey.
 var builds sync.Map
 
-// buildExecutable returns the path of a main package's executable. It builds each once, so the caller must not change the file.
+// buildExecutable builds a main package once, and returns the path of a copy that the caller may change.
 func buildExecutable(t testing.TB, packagePath, linkerFlags string) string {
 	t.Helper()
 	buildOnce, _ := builds.LoadOrStore(buildKey{filepath.Clean(packagePath), linkerFlags}, sync.OnceValues(func() (string, error) {
@@ -28,8 +29,11 @@ func buildExecutable(t testing.TB, packagePath, linkerFlags string) string {
 		path := filepath.Join(directory, filepath.Base(packagePath))
 		return path, testbuild.Build(context.Background(), packagePath, path, ".", "-ldflags="+linkerFlags)
 	}))
-	path, err := buildOnce.(func() (string, error))()
+	sharedPath, err := buildOnce.(func() (string, error))()
 	testkit.RequireNoError(t, err)
+	// If this process wrote the copy, a concurrent fork could inherit the open file, and its execution would fail with ETXTBSY.
+	path := filepath.Join(t.TempDir(), filepath.Base(sharedPath))
+	testkit.RequireNoError(t, exec.Command("cp", sharedPath, path).Run())
 	return path
 }
 

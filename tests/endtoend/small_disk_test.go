@@ -91,7 +91,6 @@ func TestMessagesToWaitersLeaveAReserveOnDisk(t *testing.T) {
 
 // In both cases, one publication makes every contract add a large value to its record.
 func TestWakeUpsAndFetchesLeaveAReserveOnDisk(t *testing.T) {
-	t.Parallel()
 	for name, fetches := range map[string]bool{"wake-ups": false, "fetches": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
