@@ -116,7 +116,12 @@ func upgradeCluster(j *injector) {
 		if err := j.waitForRecovery(context.Background()); err != nil {
 			return err
 		}
-		return j.cluster.Operator.RunCommand("cluster", "upgrade", "--to", fmt.Sprint(formatversion.Latest))
+		// The conversion restarts every node and changes the leaders, so a node may repeat a write that it forwards.
+		var err error
+		j.recordFault(record.Other, nil, func() {}, func() {
+			err = j.cluster.Operator.RunCommand("cluster", "upgrade", "--to", fmt.Sprint(formatversion.Latest))
+		})
+		return err
 	})
 	// The outage is no maintenance without aborts: the starts that it has delayed then contend for the same locks.
 	time.Sleep(faultDuration)

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
+	"github.com/gendry-freight/reprise/internal/testing/testbuild"
 	"github.com/gendry-freight/reprise/tests/promisecheck/cluster"
 	"github.com/gendry-freight/reprise/tests/promisecheck/feed"
 	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
@@ -85,26 +85,17 @@ type localOptions struct {
 	scenarios              []scenario
 }
 
-func buildExecutable(packagePath, outputPath string) error {
-	command := exec.Command("go", "build", "-o", outputPath, modulePath+packagePath)
-	command.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("build %s: %w: %s", packagePath, err, output)
-	}
-	return nil
-}
-
 // runLocalCluster writes the record of a run on local nodes. It returns the claims for which it had to
 // skip the scenario.
 func runLocalCluster(ctx context.Context, options localOptions, output io.Writer) (optionalClaims []string, err error) {
 	programPath := filepath.Join(options.directory, "program")
-	if err := buildExecutable("/tests/promisecheck/program", programPath); err != nil {
+	if err := testbuild.Build(ctx, "", programPath, modulePath+"/tests/promisecheck/program"); err != nil {
 		return nil, err
 	}
 	hasUpgrade := slices.ContainsFunc(options.scenarios, func(s scenario) bool { return s.name == upgradeScenario })
 	if options.binary == "" {
 		options.binary = filepath.Join(options.directory, "reprise")
-		if err := buildExecutable("/cmd/reprise", options.binary); err != nil {
+		if err := testbuild.Build(ctx, "", options.binary, modulePath+"/cmd/reprise"); err != nil {
 			return nil, err
 		}
 		if hasUpgrade {

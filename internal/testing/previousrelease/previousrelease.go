@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
+	"github.com/gendry-freight/reprise/internal/testing/testbuild"
 )
 
 // Release is the commit of a release.
@@ -34,10 +35,6 @@ const (
 // as "cmd/reprise". A package that the release lacks is taken from the working tree, and linked with the release's
 // packages. flags are passed to go build.
 func (r Release) Build(ctx context.Context, outputPath, packagePath string, flags ...string) error {
-	outputPath, err := filepath.Abs(outputPath)
-	if err != nil {
-		return err
-	}
 	sourceDirectory, err := os.MkdirTemp("", "reprise-previous-")
 	if err != nil {
 		return err
@@ -47,9 +44,7 @@ func (r Release) Build(ctx context.Context, outputPath, packagePath string, flag
 		return err
 	}
 	// With -trimpath, the build cache does not depend on sourceDirectory.
-	arguments := append([]string{"build", "-trimpath", "-buildvcs=false", "-o", outputPath}, flags...)
-	_, err = runCommand(ctx, sourceDirectory, "go", append(arguments, "./"+packagePath)...)
-	return err
+	return testbuild.Build(ctx, sourceDirectory, outputPath, "./"+packagePath, append([]string{"-trimpath"}, flags...)...)
 }
 
 // BuildBridge writes bridge to directory, where a reprise executable of that directory finds it.
