@@ -57,7 +57,7 @@ A log that holds less than the duration of a snapshot's upload still never catch
 ## Disasters
 
 `TestDisastersWithASlowStoreUndoNoReportedAbort` cancels transactions in three groups, destroys them at a random moment, restores, and sends the late messages: 0 of 1,600 reported aborts were undone in 60 disasters.
-On real processes with two groups, 0 of ABORTCOUNT were undone in 50 disasters, of which LATERCOUNT had aborts after the cut. Every random schedule with an archive also checks at each outcome that the store has the abort.
+On real processes with two groups, 0 of 1,619 were undone in 50 disasters, of which 46 had aborts after the cut: the 25 in which the store refused the log of one group, and 21 of the 25 with a healthy store. Every random schedule with an archive also checks at each outcome that the store has the abort.
 
 ## Cost
 

@@ -83,6 +83,7 @@ func (h *harness) createBackupWithFailures(directory string) {
 }
 
 func TestBackupUnderLoadRestoresEveryContract(t *testing.T) {
+	t.Parallel()
 	feed := startCountedFeed(t)
 	config := feed.newConfig(2)
 	h := startCluster(t, config)
@@ -178,6 +179,7 @@ func (h *harness) checkRestoredCluster(c *programCluster, acknowledged acknowled
 }
 
 func TestBackupOutlastsItsLeaderAndNeedsItsScope(t *testing.T) {
+	t.Parallel()
 	config := localcluster.Config{Secure: true}
 	h := startCluster(t, config)
 	h.depositFunds("account", 7)
@@ -218,6 +220,7 @@ func TestBackupOutlastsItsLeaderAndNeedsItsScope(t *testing.T) {
 }
 
 func TestOperatorDecidesAboutDeadlinesAndRequests(t *testing.T) {
+	t.Parallel()
 	feed := startCountedFeed(t)
 	feed.endpoint.Idempotent = false
 	config := feed.newConfig(1)

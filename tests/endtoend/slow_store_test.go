@@ -200,13 +200,12 @@ func TestNoAnswerShowsAnAbortWhileTheStoreIsDown(t *testing.T) {
 	}
 	errStreamEnd := errors.New("the stream has reached the last commit")
 	err = d.client.WatchOutcomes(d.ctx, client.WatchOptions{}, func(batch client.OutcomeBatch) error {
-		for _, outcome := range batch.Transactions {
-			if outcome.ID != "unrelated" {
-				return fmt.Errorf("the stream has the outcome of %q", outcome.ID)
-			}
-			return errStreamEnd
+		if len(batch.Transactions) == 0 {
+			return nil
+		} else if id := batch.Transactions[0].ID; id != "unrelated" {
+			return fmt.Errorf("the stream has the outcome of %q", id)
 		}
-		return nil
+		return errStreamEnd
 	})
 	if !errors.Is(err, errStreamEnd) {
 		t.Error(err)
