@@ -50,7 +50,7 @@ func (s *State) isBoundByDeadline(t *Transaction) bool {
 
 // permitsClaim is false for a request that would begin to take effect after the deadline.
 func (s *State) permitsClaim(t *Transaction, pending *enginepb.PendingOperation) bool {
-	return !t.awaitsConfirmation() && (IsUnresolved(pending) || !s.isBoundByDeadline(t))
+	return IsUnresolved(pending) || !s.isBoundByDeadline(t)
 }
 
 // passDeadline is called when the deadline of t has passed. If t stays open, it gets a new deadline, because scans and

@@ -198,8 +198,9 @@ func TestChildIsUnconfirmedExactlyIfItsParentHasCommittedInTheCut(t *testing.T) 
 	childID := parentID + "-child"
 	source.startTransaction(parentID, "order", order{Child: &order{Queue: "q", Job: "a"}}, 0)
 	for source.runRound() {
-		o := newOperator(source.restoreCluster())
-		o.confirmTransactions(parentID)
+		restored := source.createBackup()
+		restored.queueConfirmation(parentID) // It precedes the answers to the prepares of the cut.
+		o := newOperator(restored.startAfter(source))
 		o.wakeOrders("q")
 		o.completeRestore()
 		if source.outcomes[parentID] == committed {
