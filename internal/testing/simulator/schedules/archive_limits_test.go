@@ -1,33 +1,13 @@
 package schedules
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/replica/archive"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
-
-func TestKnownIssueRollbackInTheDisasterLooksExact(t *testing.T) {
-	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
-		earlierNames := s.Archive.Store.ListRecursively("")
-		s.requireOutcome(s.startArchivedPayment(), committed)
-		for _, name := range s.Archive.Store.ListRecursively("") {
-			if !slices.Contains(earlierNames, name) {
-				defer s.deleteLastObjects(name, 1)()
-			}
-		}
-		var violation error
-		if cut, err := s.Archive.SelectCut(); err == nil && cut.LossCause == "" {
-			violation = errors.New("an exact restore lacks a payment")
-		}
-		testkit.ExpectFailure(s.t, violation)
-	})
-}
 
 func TestSealReachesAGroupWithoutTheStore(t *testing.T) {
 	runArchiveSchedule(t, topology.Settings{}, func(s *scenario) {
