@@ -16,9 +16,6 @@ const (
 	idleEpochDuration = idleEntryInterval
 )
 
-// MaxAbortDelay is how long the report of an abort waits for the cut. A failed archive must not make deadlines late.
-const MaxAbortDelay = 400 * time.Millisecond
-
 // ArchiveEpochs divides the log into the epochs of package archive.
 type ArchiveEpochs struct {
 	proposals *Queue
@@ -29,8 +26,10 @@ type ArchiveEpochs struct {
 	startTime    time.Duration
 	commandCount int
 	isAwaited    bool
-	// cutTime is that of SetCutTime, and entryCutTime the Entry.archive_cut_time for the aborts that it releases, or zero.
-	cutTime, entryCutTime int64
+	// archivedAbortCount is that of SetArchivedAbortCount, and entryAbortCount the next Entry.archived_abort_count, or zero.
+	archivedAbortCount, entryAbortCount int64
+	// appliedAbortCount is that of the last AdvanceAborts. endedAbortCount of those aborts precede the present epoch.
+	appliedAbortCount, endedAbortCount int64
 }
 
 // NewArchiveEpochs continues after lastEpoch, which is that of the last entry or zero.
@@ -45,6 +44,7 @@ func NewArchiveEpochs(proposals *Queue, lastEpoch uint64, publish func(epoch uin
 // beginEpoch requests the entry that ends the previous epoch. The first one of a term is short, because the lease needs an upload.
 func (e *ArchiveEpochs) beginEpoch(epoch uint64, isNew bool) {
 	e.epoch, e.startTime, e.commandCount, e.isAwaited = epoch, e.proposals.loop.Now(), 0, e.epoch == 0
+	e.endedAbortCount = e.appliedAbortCount
 	e.proposals.requestEntry()
 	e.publish(epoch, isNew)
 }
@@ -59,18 +59,23 @@ func (e *ArchiveEpochs) ObserveEpoch(epoch uint64) {
 // AwaitEnd shortens the present epoch.
 func (e *ArchiveEpochs) AwaitEnd() { e.isAwaited = true }
 
-// SetCutTime takes the time of the group's point in the cut.
-func (e *ArchiveEpochs) SetCutTime(cutTime int64) { e.cutTime = cutTime }
+// SetArchivedAbortCount takes the number of the aborts in the group's own archived log.
+func (e *ArchiveEpochs) SetArchivedAbortCount(abortCount int64) { e.archivedAbortCount = abortCount }
 
-// AdvanceAborts takes the time of the first abort that waits for the cut, or math.MaxInt64. It precedes each EndDueEpoch.
-func (e *ArchiveEpochs) AdvanceAborts(abortTime int64, getLogTime func() int64) {
-	e.entryCutTime = 0
-	if abortTime == math.MaxInt64 {
+// AdvanceAborts takes the number of the first abort that waits for the archive, or math.MaxInt64, and the number of the last
+// one. It precedes each EndDueEpoch.
+func (e *ArchiveEpochs) AdvanceAborts(abortNumber, appliedAbortCount int64, isArchiveRemoved bool) {
+	e.entryAbortCount, e.appliedAbortCount = 0, appliedAbortCount
+	if abortNumber == math.MaxInt64 {
 		return
 	}
-	e.isAwaited = true
-	if cutTime := max(e.cutTime, getLogTime()-MaxAbortDelay.Microseconds()); abortTime < cutTime {
-		e.entryCutTime = cutTime
+	e.isAwaited = e.isAwaited || appliedAbortCount > e.endedAbortCount
+	abortCount := e.archivedAbortCount
+	if isArchiveRemoved {
+		abortCount = math.MaxInt64
+	}
+	if abortNumber <= abortCount {
+		e.entryAbortCount = abortCount
 		if e.proposals.IsEmpty() {
 			e.proposals.requestEntry()
 		}
@@ -92,7 +97,7 @@ func (e *ArchiveEpochs) EndDueEpoch() {
 }
 
 func (e *ArchiveEpochs) fillEntry(entry *enginepb.Entry, commandCount int) {
-	entry.ArchiveEpoch, entry.ArchiveCutTime = e.epoch, e.entryCutTime
+	entry.ArchiveEpoch, entry.ArchivedAbortCount = e.epoch, e.entryAbortCount
 	e.commandCount += commandCount
 	e.isAwaited = e.isAwaited || len(entry.FetchClaims) > 0
 }
