@@ -88,6 +88,10 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_PREPARE GroupMessageKind = 3
 	GroupMessageKind_GROUP_MESSAGE_KIND_COMMIT  GroupMessageKind = 4
 	GroupMessageKind_GROUP_MESSAGE_KIND_ABORT   GroupMessageKind = 5
+	// A COMMIT without a PREPARE, which has the effects. Without a transaction, it has the summed credits of several.
+	GroupMessageKind_GROUP_MESSAGE_KIND_DIRECT_COMMIT GroupMessageKind = 14
+	// The sender's intents below intent_floor have ended.
+	GroupMessageKind_GROUP_MESSAGE_KIND_INTENT_FLOOR GroupMessageKind = 15
 	// From a participant to the home group.
 	GroupMessageKind_GROUP_MESSAGE_KIND_ANSWER   GroupMessageKind = 6
 	GroupMessageKind_GROUP_MESSAGE_KIND_PREPARED GroupMessageKind = 7
@@ -142,6 +146,8 @@ var (
 		3:   "GROUP_MESSAGE_KIND_PREPARE",
 		4:   "GROUP_MESSAGE_KIND_COMMIT",
 		5:   "GROUP_MESSAGE_KIND_ABORT",
+		14:  "GROUP_MESSAGE_KIND_DIRECT_COMMIT",
+		15:  "GROUP_MESSAGE_KIND_INTENT_FLOOR",
 		6:   "GROUP_MESSAGE_KIND_ANSWER",
 		7:   "GROUP_MESSAGE_KIND_PREPARED",
 		8:   "GROUP_MESSAGE_KIND_ABORTED",
@@ -176,6 +182,8 @@ var (
 		"GROUP_MESSAGE_KIND_PREPARE":          3,
 		"GROUP_MESSAGE_KIND_COMMIT":           4,
 		"GROUP_MESSAGE_KIND_ABORT":            5,
+		"GROUP_MESSAGE_KIND_DIRECT_COMMIT":    14,
+		"GROUP_MESSAGE_KIND_INTENT_FLOOR":     15,
 		"GROUP_MESSAGE_KIND_ANSWER":           6,
 		"GROUP_MESSAGE_KIND_PREPARED":         7,
 		"GROUP_MESSAGE_KIND_ABORTED":          8,
@@ -246,7 +254,7 @@ type Entry struct {
 	LatestTime int64 `protobuf:"varint,40,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
 	// The monotonic time in microseconds since the leader's previous entry.
 	ElapsedTime int64 `protobuf:"varint,41,opt,name=elapsed_time,json=elapsedTime,proto3" json:"elapsed_time,omitempty"`
-	// Raises the group's hybrid logical clock, for a snapshot read.
+	// Raises the group's hybrid logical clock: for a snapshot read, and to each IntentAnswer.clock on which a decision relies.
 	MinimumClock      int64               `protobuf:"varint,3,opt,name=minimum_clock,json=minimumClock,proto3" json:"minimum_clock,omitempty"`
 	DeploymentChanges []*DeploymentChange `protobuf:"bytes,4,rep,name=deployment_changes,json=deploymentChanges,proto3" json:"deployment_changes,omitempty"`
 	Exclusion         *Exclusion          `protobuf:"bytes,5,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
@@ -306,7 +314,12 @@ type Entry struct {
 	// The group has taken part in a move, so its shard map need not be the initial one.
 	FollowsMove bool `protobuf:"varint,159,opt,name=follows_move,json=followsMove,proto3" json:"follows_move,omitempty"`
 	// The groups whose disks are nearly full, which may include this one. The limits apply to this entry alone.
-	GroupLimits   []*GroupLimit `protobuf:"bytes,160,rep,name=group_limits,json=groupLimits,proto3" json:"group_limits,omitempty"`
+	GroupLimits    []*GroupLimit    `protobuf:"bytes,160,rep,name=group_limits,json=groupLimits,proto3" json:"group_limits,omitempty"`
+	IntentRequests []*IntentRequest `protobuf:"bytes,42,rep,name=intent_requests,json=intentRequests,proto3" json:"intent_requests,omitempty"`
+	// They follow the decisions of the entry.
+	IntentFloors []*IntentFloor `protobuf:"bytes,43,rep,name=intent_floors,json=intentFloors,proto3" json:"intent_floors,omitempty"`
+	// Set in the first entry of each leader. It ends the intents that earlier leaders have requested.
+	ResetsIntents bool `protobuf:"varint,44,opt,name=resets_intents,json=resetsIntents,proto3" json:"resets_intents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +702,27 @@ func (x *Entry) GetGroupLimits() []*GroupLimit {
 		return x.GroupLimits
 	}
 	return nil
+}
+
+func (x *Entry) GetIntentRequests() []*IntentRequest {
+	if x != nil {
+		return x.IntentRequests
+	}
+	return nil
+}
+
+func (x *Entry) GetIntentFloors() []*IntentFloor {
+	if x != nil {
+		return x.IntentFloors
+	}
+	return nil
+}
+
+func (x *Entry) GetResetsIntents() bool {
+	if x != nil {
+		return x.ResetsIntents
+	}
+	return false
 }
 
 type GroupLimit struct {
@@ -1634,9 +1668,9 @@ type GroupMessage struct {
 	// RELEASE, REJECT, EXPIRE, EXPIRED and CONFIRM_GRANT. ANSWER: 1 if the owner awaits CONFIRM_GRANT, plus 2 if it
 	// awaits CONFIRM_RECEIPT; 4 for a lock that is granted without a wait. PREPARED: 1 for Ending.consumed_message_owners.
 	OperationId uint32 `protobuf:"varint,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	// PREPARE. ABORT: the KEEP effects of the follow-up.
+	// PREPARE and DIRECT_COMMIT. ABORT: the KEEP effects of the follow-up.
 	Effects []*programpb.Effect `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
-	// PREPARED and COMMIT: the timestamp. REQUEST, START, STARTED and EXPIRE: the timeout on the owner's clock, or zero.
+	// PREPARED, COMMIT and DIRECT_COMMIT: the timestamp. REQUEST, START, STARTED and EXPIRE: the timeout on the owner's clock, or zero.
 	// UPDATE_WAIT: PendingOperation.timeout_time.
 	Timestamp int64 `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// STARTED and EXPIRE: the timeout on the owner's Root.monotonic_time, or zero.
@@ -1668,7 +1702,9 @@ type GroupMessage struct {
 	// latest possible log time at which the home group has issued the wait.
 	StartTime int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// HANDOVER.
-	Handover      *HandoverMessage `protobuf:"bytes,100,opt,name=handover,proto3" json:"handover,omitempty"`
+	Handover *HandoverMessage `protobuf:"bytes,100,opt,name=handover,proto3" json:"handover,omitempty"`
+	// INTENT_FLOOR.
+	IntentFloor   uint64 `protobuf:"varint,15,opt,name=intent_floor,json=intentFloor,proto3" json:"intent_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1834,6 +1870,13 @@ func (x *GroupMessage) GetHandover() *HandoverMessage {
 		return x.Handover
 	}
 	return nil
+}
+
+func (x *GroupMessage) GetIntentFloor() uint64 {
+	if x != nil {
+		return x.IntentFloor
+	}
+	return 0
 }
 
 // DeadlockVictim ends a lock wait with a timeout. It is void if the wait has ended.
@@ -2445,8 +2488,14 @@ type Decision struct {
 	Mismatch string `protobuf:"bytes,3,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
 	// If set, mismatch concerns this fetch of an unfinished transaction, and is void unless the fetch is pending.
 	FetchOperation *uint32 `protobuf:"varint,4,opt,name=fetch_operation,json=fetchOperation,proto3,oneof" json:"fetch_operation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a transaction with Ending.awaits_intents: the owners that have granted an intent for each of its counters, and at the
+	// same indexes the lowest IntentAnswer.id and the highest IntentAnswer.sequence of each. Unless they are all listed and no
+	// ID is below its floor, the participants prepare.
+	IntentGroups    []uint32 `protobuf:"varint,5,rep,packed,name=intent_groups,json=intentGroups,proto3" json:"intent_groups,omitempty"`
+	IntentIds       []uint64 `protobuf:"varint,6,rep,packed,name=intent_ids,json=intentIds,proto3" json:"intent_ids,omitempty"`
+	IntentSequences []uint64 `protobuf:"varint,7,rep,packed,name=intent_sequences,json=intentSequences,proto3" json:"intent_sequences,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
@@ -2507,11 +2556,32 @@ func (x *Decision) GetFetchOperation() uint32 {
 	return 0
 }
 
+func (x *Decision) GetIntentGroups() []uint32 {
+	if x != nil {
+		return x.IntentGroups
+	}
+	return nil
+}
+
+func (x *Decision) GetIntentIds() []uint64 {
+	if x != nil {
+		return x.IntentIds
+	}
+	return nil
+}
+
+func (x *Decision) GetIntentSequences() []uint64 {
+	if x != nil {
+		return x.IntentSequences
+	}
+	return nil
+}
+
 var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x84\x15\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a\x1ereprise/engine/v1/intent.proto\x1a!reprise/engine/v1/placement.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1dreprise/engine/v1/start.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xbb\x16\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x12schema_fingerprint\x18\xc8\x01 \x01(\aR\x11schemaFingerprint\x12T\n" +
@@ -2570,7 +2640,10 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x10placement_change\x18\x96\x01 \x01(\v2\".reprise.engine.v1.PlacementChangeR\x0fplacementChange\x12M\n" +
 	"\x10handover_updates\x18\x9e\x01 \x03(\v2!.reprise.engine.v1.HandoverUpdateR\x0fhandoverUpdates\x12\"\n" +
 	"\ffollows_move\x18\x9f\x01 \x01(\bR\vfollowsMove\x12A\n" +
-	"\fgroup_limits\x18\xa0\x01 \x03(\v2\x1d.reprise.engine.v1.GroupLimitR\vgroupLimits\"\xc1\x01\n" +
+	"\fgroup_limits\x18\xa0\x01 \x03(\v2\x1d.reprise.engine.v1.GroupLimitR\vgroupLimits\x12I\n" +
+	"\x0fintent_requests\x18* \x03(\v2 .reprise.engine.v1.IntentRequestR\x0eintentRequests\x12C\n" +
+	"\rintent_floors\x18+ \x03(\v2\x1e.reprise.engine.v1.IntentFloorR\fintentFloors\x12%\n" +
+	"\x0eresets_intents\x18, \x01(\bR\rresetsIntents\"\xc1\x01\n" +
 	"\n" +
 	"GroupLimit\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12!\n" +
@@ -2648,7 +2721,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\x12\x1a\n" +
 	"\bfragment\x18\x03 \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\x04 \x01(\bR\x0eisLastFragment\"\xef\x06\n" +
+	"\x10is_last_fragment\x18\x04 \x01(\bR\x0eisLastFragment\"\x92\a\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
@@ -2669,7 +2742,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\acursors\x18\x17 \x01(\v2\x1e.reprise.engine.v1.CursorQueryR\acursors\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\r \x01(\x03R\tstartTime\x12>\n" +
-	"\bhandover\x18d \x01(\v2\".reprise.engine.v1.HandoverMessageR\bhandover\"P\n" +
+	"\bhandover\x18d \x01(\v2\".reprise.engine.v1.HandoverMessageR\bhandover\x12!\n" +
+	"\fintent_floor\x18\x0f \x01(\x04R\vintentFloor\"P\n" +
 	"\x0eDeadlockVictim\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\"\x87\x02\n" +
@@ -2728,25 +2802,31 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x12\x1d\n" +
 	"\n" +
 	"input_hash\x18\x06 \x01(\aR\tinputHash\x12%\n" +
-	"\x0estart_position\x18\a \x01(\rR\rstartPosition\"\xa8\x01\n" +
+	"\x0estart_position\x18\a \x01(\rR\rstartPosition\"\x97\x02\n" +
 	"\bDecision\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\tattesters\x18\x02 \x01(\rR\tattesters\x12\x1a\n" +
 	"\bmismatch\x18\x03 \x01(\tR\bmismatch\x12,\n" +
-	"\x0ffetch_operation\x18\x04 \x01(\rH\x00R\x0efetchOperation\x88\x01\x01B\x12\n" +
+	"\x0ffetch_operation\x18\x04 \x01(\rH\x00R\x0efetchOperation\x88\x01\x01\x12#\n" +
+	"\rintent_groups\x18\x05 \x03(\rR\fintentGroups\x12\x1d\n" +
+	"\n" +
+	"intent_ids\x18\x06 \x03(\x04R\tintentIds\x12)\n" +
+	"\x10intent_sequences\x18\a \x03(\x04R\x0fintentSequencesB\x12\n" +
 	"\x10_fetch_operation*\x8b\x01\n" +
 	"\x10DeploymentAction\x12\x1e\n" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xd7\b\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xa2\t\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_RELEASE\x10\x02\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_PREPARE\x10\x03\x12\x1d\n" +
 	"\x19GROUP_MESSAGE_KIND_COMMIT\x10\x04\x12\x1c\n" +
-	"\x18GROUP_MESSAGE_KIND_ABORT\x10\x05\x12\x1d\n" +
+	"\x18GROUP_MESSAGE_KIND_ABORT\x10\x05\x12$\n" +
+	" GROUP_MESSAGE_KIND_DIRECT_COMMIT\x10\x0e\x12#\n" +
+	"\x1fGROUP_MESSAGE_KIND_INTENT_FLOOR\x10\x0f\x12\x1d\n" +
 	"\x19GROUP_MESSAGE_KIND_ANSWER\x10\x06\x12\x1f\n" +
 	"\x1bGROUP_MESSAGE_KIND_PREPARED\x10\a\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_ABORTED\x10\b\x12 \n" +
@@ -2825,15 +2905,17 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*FetchUpdate)(nil),              // 32: reprise.engine.v1.FetchUpdate
 	(*PlacementChange)(nil),          // 33: reprise.engine.v1.PlacementChange
 	(*HandoverUpdate)(nil),           // 34: reprise.engine.v1.HandoverUpdate
-	(*programpb.Manifest)(nil),       // 35: reprise.program.v1.Manifest
-	(*programpb.PendingRelease)(nil), // 36: reprise.program.v1.PendingRelease
-	(*programpb.Attribute)(nil),      // 37: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil),      // 38: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),         // 39: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),         // 40: reprise.program.v1.Choice
-	(*WaitCheck)(nil),                // 41: reprise.engine.v1.WaitCheck
-	(*HandoverMessage)(nil),          // 42: reprise.engine.v1.HandoverMessage
-	(*programpb.SelectCase)(nil),     // 43: reprise.program.v1.SelectCase
+	(*IntentRequest)(nil),            // 35: reprise.engine.v1.IntentRequest
+	(*IntentFloor)(nil),              // 36: reprise.engine.v1.IntentFloor
+	(*programpb.Manifest)(nil),       // 37: reprise.program.v1.Manifest
+	(*programpb.PendingRelease)(nil), // 38: reprise.program.v1.PendingRelease
+	(*programpb.Attribute)(nil),      // 39: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil),      // 40: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),         // 41: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),         // 42: reprise.program.v1.Choice
+	(*WaitCheck)(nil),                // 43: reprise.engine.v1.WaitCheck
+	(*HandoverMessage)(nil),          // 44: reprise.engine.v1.HandoverMessage
+	(*programpb.SelectCase)(nil),     // 45: reprise.program.v1.SelectCase
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	25, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
@@ -2861,32 +2943,34 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	33, // 22: reprise.engine.v1.Entry.placement_change:type_name -> reprise.engine.v1.PlacementChange
 	34, // 23: reprise.engine.v1.Entry.handover_updates:type_name -> reprise.engine.v1.HandoverUpdate
 	3,  // 24: reprise.engine.v1.Entry.group_limits:type_name -> reprise.engine.v1.GroupLimit
-	35, // 25: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 26: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	23, // 27: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	36, // 28: reprise.engine.v1.Start.pending_releases:type_name -> reprise.program.v1.PendingRelease
-	12, // 29: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	37, // 30: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	15, // 31: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	1,  // 32: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	38, // 33: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	39, // 34: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	40, // 35: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	41, // 36: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
-	20, // 37: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	19, // 38: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	17, // 39: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
-	18, // 40: reprise.engine.v1.GroupMessage.cursors:type_name -> reprise.engine.v1.CursorQuery
-	42, // 41: reprise.engine.v1.GroupMessage.handover:type_name -> reprise.engine.v1.HandoverMessage
-	43, // 42: reprise.engine.v1.CursorQuery.cursors:type_name -> reprise.program.v1.SelectCase
-	12, // 43: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	40, // 44: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	20, // 45: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	35, // 25: reprise.engine.v1.Entry.intent_requests:type_name -> reprise.engine.v1.IntentRequest
+	36, // 26: reprise.engine.v1.Entry.intent_floors:type_name -> reprise.engine.v1.IntentFloor
+	37, // 27: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 28: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	23, // 29: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	38, // 30: reprise.engine.v1.Start.pending_releases:type_name -> reprise.program.v1.PendingRelease
+	12, // 31: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	39, // 32: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	15, // 33: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	1,  // 34: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	40, // 35: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	41, // 36: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	42, // 37: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	43, // 38: reprise.engine.v1.GroupMessage.check:type_name -> reprise.engine.v1.WaitCheck
+	20, // 39: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	19, // 40: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	17, // 41: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	18, // 42: reprise.engine.v1.GroupMessage.cursors:type_name -> reprise.engine.v1.CursorQuery
+	44, // 43: reprise.engine.v1.GroupMessage.handover:type_name -> reprise.engine.v1.HandoverMessage
+	45, // 44: reprise.engine.v1.CursorQuery.cursors:type_name -> reprise.program.v1.SelectCase
+	12, // 45: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	42, // 46: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	20, // 47: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -2898,6 +2982,7 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_handover_proto_init()
+	file_reprise_engine_v1_intent_proto_init()
 	file_reprise_engine_v1_placement_proto_init()
 	file_reprise_engine_v1_restore_proto_init()
 	file_reprise_engine_v1_start_proto_init()

@@ -192,8 +192,10 @@ type Root struct {
 	FirstAwaitedMark uint64        `protobuf:"varint,96,opt,name=first_awaited_mark,json=firstAwaitedMark,proto3" json:"first_awaited_mark,omitempty"`
 	Upgrade          *UpgradeState `protobuf:"bytes,200,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	// Only in group 0.
-	Placement     *Placement `protobuf:"bytes,150,opt,name=placement,proto3" json:"placement,omitempty"`
-	Handover      *Handover  `protobuf:"bytes,158,opt,name=handover,proto3" json:"handover,omitempty"`
+	Placement *Placement `protobuf:"bytes,150,opt,name=placement,proto3" json:"placement,omitempty"`
+	Handover  *Handover  `protobuf:"bytes,158,opt,name=handover,proto3" json:"handover,omitempty"`
+	// An entry has had resets_intents. Until then every participant prepares.
+	UsesIntents   bool `protobuf:"varint,47,opt,name=uses_intents,json=usesIntents,proto3" json:"uses_intents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +433,13 @@ func (x *Root) GetHandover() *Handover {
 	return nil
 }
 
+func (x *Root) GetUsesIntents() bool {
+	if x != nil {
+		return x.UsesIntents
+	}
+	return false
+}
+
 // Stream is the position of the chunk streams to and from one group.
 type Stream struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -448,9 +457,16 @@ type Stream struct {
 	// The latest end of a write lease that the group has requested.
 	WriteLeaseEnd int64 `protobuf:"varint,23,opt,name=write_lease_end,json=writeLeaseEnd,proto3" json:"write_lease_end,omitempty"`
 	// The number of the last follow-up that an ABORT from the group has named.
-	LastFollowUp  uint64 `protobuf:"varint,24,opt,name=last_follow_up,json=lastFollowUp,proto3" json:"last_follow_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastFollowUp uint64 `protobuf:"varint,24,opt,name=last_follow_up,json=lastFollowUp,proto3" json:"last_follow_up,omitempty"`
+	// This group's intents in the group have ended below intent_floor, and the group's intents here below received_intent_floor.
+	IntentFloor         uint64 `protobuf:"varint,5,opt,name=intent_floor,json=intentFloor,proto3" json:"intent_floor,omitempty"`
+	ReceivedIntentFloor uint64 `protobuf:"varint,6,opt,name=received_intent_floor,json=receivedIntentFloor,proto3" json:"received_intent_floor,omitempty"`
+	// The sum of the credits in the DIRECT_COMMIT messages to the group, since all intents there last ended at once.
+	IntentCredit int64 `protobuf:"varint,7,opt,name=intent_credit,json=intentCredit,proto3" json:"intent_credit,omitempty"`
+	// The highest IntentAnswer.sequence of the group on which a commit has relied.
+	IntentSequence uint64 `protobuf:"varint,8,opt,name=intent_sequence,json=intentSequence,proto3" json:"intent_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -542,6 +558,34 @@ func (x *Stream) GetWriteLeaseEnd() int64 {
 func (x *Stream) GetLastFollowUp() uint64 {
 	if x != nil {
 		return x.LastFollowUp
+	}
+	return 0
+}
+
+func (x *Stream) GetIntentFloor() uint64 {
+	if x != nil {
+		return x.IntentFloor
+	}
+	return 0
+}
+
+func (x *Stream) GetReceivedIntentFloor() uint64 {
+	if x != nil {
+		return x.ReceivedIntentFloor
+	}
+	return 0
+}
+
+func (x *Stream) GetIntentCredit() int64 {
+	if x != nil {
+		return x.IntentCredit
+	}
+	return 0
+}
+
+func (x *Stream) GetIntentSequence() uint64 {
+	if x != nil {
+		return x.IntentSequence
 	}
 	return 0
 }
@@ -822,8 +866,12 @@ type Transaction struct {
 	UndoneAbortBackupId string `protobuf:"bytes,212,opt,name=undone_abort_backup_id,json=undoneAbortBackupId,proto3" json:"undone_abort_backup_id,omitempty"`
 	// An encoded reprise.history.v1.Annotations.
 	Annotations []byte `protobuf:"bytes,106,opt,name=annotations,proto3" json:"annotations,omitempty"`
-	// Every group that was sent a request or an effect, in ascending order.
+	// Every group that was sent a request or a PREPARE, in ascending order.
 	Participants []uint32 `protobuf:"varint,14,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	// The reservations that were requested from other groups, as an intents.Reservations. Empty if needs_prepare is set.
+	RemoteReservations []byte `protobuf:"bytes,16,opt,name=remote_reservations,json=remoteReservations,proto3" json:"remote_reservations,omitempty"`
+	// Another group may have a hold that remote_reservations lacks.
+	NeedsPrepare bool `protobuf:"varint,17,opt,name=needs_prepare,json=needsPrepare,proto3" json:"needs_prepare,omitempty"`
 	// Set once the transaction has left PHASE_RUNNING.
 	Ending *Ending `protobuf:"bytes,15,opt,name=ending,proto3" json:"ending,omitempty"`
 	// Covers the IDs of the cancellation_count cancelled operations, in order.
@@ -1104,6 +1152,20 @@ func (x *Transaction) GetParticipants() []uint32 {
 		return x.Participants
 	}
 	return nil
+}
+
+func (x *Transaction) GetRemoteReservations() []byte {
+	if x != nil {
+		return x.RemoteReservations
+	}
+	return nil
+}
+
+func (x *Transaction) GetNeedsPrepare() bool {
+	if x != nil {
+		return x.NeedsPrepare
+	}
+	return false
 }
 
 func (x *Transaction) GetEnding() *Ending {
@@ -1418,6 +1480,8 @@ type Ending struct {
 	// The highest commit timestamp that they expect, once none is awaited.
 	WriteLeaseEnd          int64  `protobuf:"varint,34,opt,name=write_lease_end,json=writeLeaseEnd,proto3" json:"write_lease_end,omitempty"`
 	WriteLeaseRenewalCount uint32 `protobuf:"varint,35,opt,name=write_lease_renewal_count,json=writeLeaseRenewalCount,proto3" json:"write_lease_renewal_count,omitempty"`
+	// No PREPARE has been sent, and the decision may name intents instead.
+	AwaitsIntents bool `protobuf:"varint,14,opt,name=awaits_intents,json=awaitsIntents,proto3" json:"awaits_intents,omitempty"`
 	// The transaction is held until an operator releases it.
 	IsQuarantined bool `protobuf:"varint,200,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1592,6 +1656,13 @@ func (x *Ending) GetWriteLeaseRenewalCount() uint32 {
 		return x.WriteLeaseRenewalCount
 	}
 	return 0
+}
+
+func (x *Ending) GetAwaitsIntents() bool {
+	if x != nil {
+		return x.AwaitsIntents
+	}
+	return false
 }
 
 func (x *Ending) GetIsQuarantined() bool {
@@ -2434,7 +2505,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a\x1breprise/engine/v1/log.proto\x1a!reprise/engine/v1/placement.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\xdd\v\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a$reprise/engine/v1/cancellation.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a reprise/engine/v1/handover.proto\x1a\x1breprise/engine/v1/log.proto\x1a!reprise/engine/v1/placement.proto\x1a\"reprise/engine/v1/quarantine.proto\x1a\x1freprise/engine/v1/restore.proto\x1a\x1freprise/engine/v1/upgrade.proto\x1a reprise/program/v1/program.proto\"\x80\f\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -2467,7 +2538,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x12first_awaited_mark\x18` \x01(\x04R\x10firstAwaitedMark\x12:\n" +
 	"\aupgrade\x18\xc8\x01 \x01(\v2\x1f.reprise.engine.v1.UpgradeStateR\aupgrade\x12;\n" +
 	"\tplacement\x18\x96\x01 \x01(\v2\x1c.reprise.engine.v1.PlacementR\tplacement\x128\n" +
-	"\bhandover\x18\x9e\x01 \x01(\v2\x1b.reprise.engine.v1.HandoverR\bhandover\"\x85\x03\n" +
+	"\bhandover\x18\x9e\x01 \x01(\v2\x1b.reprise.engine.v1.HandoverR\bhandover\x12!\n" +
+	"\fuses_intents\x18/ \x01(\bR\vusesIntents\"\xaa\x04\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
@@ -2477,7 +2549,11 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x14passed_barrier_clock\x18\x15 \x01(\x03R\x12passedBarrierClock\x12%\n" +
 	"\x0ereceived_clock\x18\x16 \x01(\x03R\rreceivedClock\x12&\n" +
 	"\x0fwrite_lease_end\x18\x17 \x01(\x03R\rwriteLeaseEnd\x12$\n" +
-	"\x0elast_follow_up\x18\x18 \x01(\x04R\flastFollowUp\"p\n" +
+	"\x0elast_follow_up\x18\x18 \x01(\x04R\flastFollowUp\x12!\n" +
+	"\fintent_floor\x18\x05 \x01(\x04R\vintentFloor\x122\n" +
+	"\x15received_intent_floor\x18\x06 \x01(\x04R\x13receivedIntentFloor\x12#\n" +
+	"\rintent_credit\x18\a \x01(\x03R\fintentCredit\x12'\n" +
+	"\x0fintent_sequence\x18\b \x01(\x04R\x0eintentSequence\"p\n" +
 	"\n" +
 	"Activation\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -2502,7 +2578,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
 	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\x12*\n" +
-	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xcd\x11\n" +
+	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xa3\x12\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2539,7 +2615,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10pending_releases\x18\xd3\x01 \x03(\v2\".reprise.program.v1.PendingReleaseR\x0fpendingReleases\x124\n" +
 	"\x16undone_abort_backup_id\x18\xd4\x01 \x01(\tR\x13undoneAbortBackupId\x12 \n" +
 	"\vannotations\x18j \x01(\fR\vannotations\x12\"\n" +
-	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x121\n" +
+	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x12/\n" +
+	"\x13remote_reservations\x18\x10 \x01(\fR\x12remoteReservations\x12#\n" +
+	"\rneeds_prepare\x18\x11 \x01(\bR\fneedsPrepare\x121\n" +
 	"\x06ending\x18\x0f \x01(\v2\x19.reprise.engine.v1.EndingR\x06ending\x12+\n" +
 	"\x11cancellation_hash\x18\x14 \x01(\x06R\x10cancellationHash\x12F\n" +
 	"\x0estopped_timers\x18\x15 \x03(\v2\x1f.reprise.engine.v1.StoppedTimerR\rstoppedTimers\x12/\n" +
@@ -2564,7 +2642,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xe2\x06\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\x89\a\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2591,7 +2669,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\rrenewal_count\x18  \x01(\rR\frenewalCount\x122\n" +
 	"\x15unlocked_write_owners\x18! \x03(\rR\x13unlockedWriteOwners\x12&\n" +
 	"\x0fwrite_lease_end\x18\" \x01(\x03R\rwriteLeaseEnd\x129\n" +
-	"\x19write_lease_renewal_count\x18# \x01(\rR\x16writeLeaseRenewalCount\x12&\n" +
+	"\x19write_lease_renewal_count\x18# \x01(\rR\x16writeLeaseRenewalCount\x12%\n" +
+	"\x0eawaits_intents\x18\x0e \x01(\bR\rawaitsIntents\x12&\n" +
 	"\x0eis_quarantined\x18\xc8\x01 \x01(\bR\risQuarantined\"\xf1\x03\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +

@@ -157,6 +157,18 @@ func (m *Root) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.UsesIntents {
+		i--
+		if m.UsesIntents {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.NextTimerQueue != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextTimerQueue))
 		i--
@@ -383,6 +395,26 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.IntentSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentSequence))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.IntentCredit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentCredit))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ReceivedIntentFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedIntentFloor))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.IntentFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentFloor))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.UnacknowledgedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnacknowledgedBytes))
@@ -1036,6 +1068,27 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
+	if m.NeedsPrepare {
+		i--
+		if m.NeedsPrepare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.RemoteReservations) > 0 {
+		i -= len(m.RemoteReservations)
+		copy(dAtA[i:], m.RemoteReservations)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemoteReservations)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Ending != nil {
 		size, err := m.Ending.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1423,6 +1476,16 @@ func (m *Ending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.AwaitsIntents {
+		i--
+		if m.AwaitsIntents {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.ConsumedMessageOwners) > 0 {
 		var pksize6 int
@@ -2319,68 +2382,70 @@ func (m *Transaction) ResetVT() {
 		}
 		f2 := m.Pending[:0]
 		f3 := m.Participants[:0]
+		f4 := m.RemoteReservations[:0]
 		for _, mm := range m.StoppedTimers {
 			mm.Reset()
 		}
-		f4 := m.StoppedTimers[:0]
-		f5 := m.RejectedOperations[:0]
+		f5 := m.StoppedTimers[:0]
+		f6 := m.RejectedOperations[:0]
 		for _, mm := range m.CancelledFetches {
 			mm.ResetVT()
 		}
-		f6 := m.CancelledFetches[:0]
+		f7 := m.CancelledFetches[:0]
 		for _, mm := range m.DeadlineExtensions {
 			mm.Reset()
 		}
-		f7 := m.DeadlineExtensions[:0]
+		f8 := m.DeadlineExtensions[:0]
 		for _, mm := range m.UnconfirmedReceipts {
 			mm.Reset()
 		}
-		f8 := m.UnconfirmedReceipts[:0]
-		f9 := m.ParentAbort[:0]
-		f10 := m.Annotations[:0]
-		f11 := m.FollowUpReservations[:0]
+		f9 := m.UnconfirmedReceipts[:0]
+		f10 := m.ParentAbort[:0]
+		f11 := m.Annotations[:0]
+		f12 := m.FollowUpReservations[:0]
 		for _, mm := range m.SentRequests {
 			mm.Reset()
 		}
-		f12 := m.SentRequests[:0]
+		f13 := m.SentRequests[:0]
 		for _, mm := range m.TopicCursors {
 			mm.Reset()
 		}
-		f13 := m.TopicCursors[:0]
+		f14 := m.TopicCursors[:0]
 		for _, mm := range m.RecentRejections {
 			mm.Reset()
 		}
-		f14 := m.RecentRejections[:0]
-		f15 := m.MigrationSequences[:0]
+		f15 := m.RecentRejections[:0]
+		f16 := m.MigrationSequences[:0]
 		for _, mm := range m.QuarantinedRequests {
 			mm.Reset()
 		}
-		f16 := m.QuarantinedRequests[:0]
-		f17 := m.UnreleasedGroups[:0]
+		f17 := m.QuarantinedRequests[:0]
+		f18 := m.UnreleasedGroups[:0]
 		for _, mm := range m.PendingReleases {
 			mm.Reset()
 		}
-		f18 := m.PendingReleases[:0]
+		f19 := m.PendingReleases[:0]
 		m.Reset()
 		m.Input = f0
 		m.Record = f1
 		m.Pending = f2
 		m.Participants = f3
-		m.StoppedTimers = f4
-		m.RejectedOperations = f5
-		m.CancelledFetches = f6
-		m.DeadlineExtensions = f7
-		m.UnconfirmedReceipts = f8
-		m.ParentAbort = f9
-		m.Annotations = f10
-		m.FollowUpReservations = f11
-		m.SentRequests = f12
-		m.TopicCursors = f13
-		m.RecentRejections = f14
-		m.MigrationSequences = f15
-		m.QuarantinedRequests = f16
-		m.UnreleasedGroups = f17
-		m.PendingReleases = f18
+		m.RemoteReservations = f4
+		m.StoppedTimers = f5
+		m.RejectedOperations = f6
+		m.CancelledFetches = f7
+		m.DeadlineExtensions = f8
+		m.UnconfirmedReceipts = f9
+		m.ParentAbort = f10
+		m.Annotations = f11
+		m.FollowUpReservations = f12
+		m.SentRequests = f13
+		m.TopicCursors = f14
+		m.RecentRejections = f15
+		m.MigrationSequences = f16
+		m.QuarantinedRequests = f17
+		m.UnreleasedGroups = f18
+		m.PendingReleases = f19
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -2494,6 +2559,9 @@ func (m *Root) SizeVT() (n int) {
 	if m.NextTimerQueue != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextTimerQueue))
 	}
+	if m.UsesIntents {
+		n += 3
+	}
 	if m.FirstAwaitedMark != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstAwaitedMark))
 	}
@@ -2557,6 +2625,18 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.UnacknowledgedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnacknowledgedBytes))
+	}
+	if m.IntentFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntentFloor))
+	}
+	if m.ReceivedIntentFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedIntentFloor))
+	}
+	if m.IntentCredit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntentCredit))
+	}
+	if m.IntentSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntentSequence))
 	}
 	if m.PendingBarrierClock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingBarrierClock))
@@ -2725,6 +2805,13 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.Ending != nil {
 		l = m.Ending.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RemoteReservations)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NeedsPrepare {
+		n += 3
 	}
 	if m.CancellationHash != 0 {
 		n += 10
@@ -3006,6 +3093,9 @@ func (m *Ending) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AwaitsIntents {
+		n += 2
 	}
 	if m.Sequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sequence))
@@ -3846,6 +3936,26 @@ func (m *Root) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesIntents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesIntents = bool(v != 0)
 		case 96:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstAwaitedMark", wireType)
@@ -4229,6 +4339,82 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnacknowledgedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentFloor", wireType)
+			}
+			m.IntentFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedIntentFloor", wireType)
+			}
+			m.ReceivedIntentFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedIntentFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentCredit", wireType)
+			}
+			m.IntentCredit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentCredit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentSequence", wireType)
+			}
+			m.IntentSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5332,6 +5518,60 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteReservations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemoteReservations = append(m.RemoteReservations[:0], dAtA[iNdEx:postIndex]...)
+			if m.RemoteReservations == nil {
+				m.RemoteReservations = []byte{}
+			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsPrepare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsPrepare = bool(v != 0)
 		case 20:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancellationHash", wireType)
@@ -7233,6 +7473,26 @@ func (m *Ending) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConsumedMessageOwners", wireType)
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsIntents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsIntents = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
@@ -9821,6 +10081,26 @@ func (m *Root) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesIntents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesIntents = bool(v != 0)
 		case 96:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstAwaitedMark", wireType)
@@ -10204,6 +10484,82 @@ func (m *Stream) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnacknowledgedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentFloor", wireType)
+			}
+			m.IntentFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedIntentFloor", wireType)
+			}
+			m.ReceivedIntentFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedIntentFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentCredit", wireType)
+			}
+			m.IntentCredit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentCredit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentSequence", wireType)
+			}
+			m.IntentSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11307,6 +11663,57 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteReservations", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemoteReservations = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsPrepare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsPrepare = bool(v != 0)
 		case 20:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CancellationHash", wireType)
@@ -13203,6 +13610,26 @@ func (m *Ending) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConsumedMessageOwners", wireType)
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsIntents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsIntents = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
