@@ -108,7 +108,7 @@ func hasMissingDependency(included [][]*Point, group int) bool {
 			return true
 		}
 		other := getStream(getLast(included[peer]), group)
-		if own.LastReceived > other.GetLastSent() || own.LastAcknowledged > other.GetLastReceived() {
+		if own.LastReceived > other.GetLastSent() || own.LastAcknowledged > other.GetLastReceived() || own.IntentSequence > getLast(included[peer]).Sequence {
 			return true
 		}
 	}

@@ -19,6 +19,10 @@ type Result struct {
 	children.StartReport
 	// Changes lists the committed writes to counters and maps.
 	Changes []accounts.Change
+	// IntentAnswers has one element for each of Entry.intent_requests. The elements stay valid.
+	IntentAnswers []*enginepb.IntentAnswer
+	// UncoveredEffectCount counts the effects of DIRECT_COMMIT messages that have had no intent, which only a defect can cause.
+	UncoveredEffectCount int
 	// Block is the entry's addition to the history. It is empty if EncodedBlock is nil.
 	Block        historypb.Block
 	EncodedBlock []byte
@@ -56,6 +60,9 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.expireDrain(entry)
 	s.shared.AdvanceTime(entry)
 	s.applyConfiguration(entry)
+	if entry.ResetsIntents {
+		s.intentTracker.BeginTerm()
+	}
 	applyEach(s, entry.RestoreUpdates, s.applyRestoreUpdate)
 
 	// Deployment changes precede starts and steps, so that a pause applies to those of its own entry.
@@ -97,6 +104,8 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// follow decisions, so a decided transaction is not replayed again.
 	applyPrefetched(s, results.Decisions, s.home.PrefetchDecisions, s.home.ApplyDecision)
 	applyEach(s, entry.ReplayRequests, s.home.RequestReplay)
+	// Floors follow decisions, so an entry can end the intents that it uses.
+	applyEach(s, entry.IntentFloors, s.intentTracker.ApplyFloor)
 	applyEach(s, entry.BarrierGroups, s.exchange.RequestBarrier)
 	applyEach(s, entry.MessageDeletions, s.channel.DeleteBufferedMessage)
 	if entry.QuarantineRelease != nil {
@@ -111,6 +120,8 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.timers.FireArchivalTimers(entry.ArchiveCutTime)
 	s.advanceMoves(entry)
 	s.advanceUpgrade(entry)
+	// Requests for intents follow the chunks, which may have the floor that admits their IDs.
+	applyEach(s, entry.IntentRequests, s.applyIntentRequest)
 	s.result.DeploymentsChanged = s.catalog.GetDeploymentRevision() != revision
 
 	// The output hash is last, because a full audit hashes the sealed chunks and the new history position.
@@ -150,6 +161,7 @@ func (s *State) beginEntry() {
 	s.channel.BeginEntry()
 	r := &s.result
 	r.ScheduledStarts, r.StartChecks, r.Changes = r.ScheduledStarts[:0], r.StartChecks[:0], tables.TruncateSlice(r.Changes)
+	r.IntentAnswers, r.UncoveredEffectCount = tables.TruncateSlice(r.IntentAnswers), 0
 	r.EncodedBlock, r.DeploymentsChanged, r.PreviousShardMap = nil, false, s.shared.ShardMap
 }
 
@@ -214,6 +226,9 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 	}
 	for i := range r.Changes {
 		buffer = tables.AppendWord(buffer, uint64(r.Changes[i].Timestamp))
+	}
+	for _, answer := range r.IntentAnswers {
+		buffer = tables.AppendMessage(buffer, answer)
 	}
 	buffer = tables.AppendWord(buffer, requestsHash)
 	s.shared.EncodeBuffer, s.shared.Root.OutputHash = buffer, xxh3.HashSeed(buffer, s.shared.Root.OutputHash)

@@ -11,7 +11,7 @@ const formatVersionShift = 32
 
 // NewArchivePoint describes the present state, which follows the entry at index. entry is nil for a snapshot.
 func (s *State) NewArchivePoint(index uint64, entry *enginepb.Entry) *archivepb.Point {
-	point := &archivepb.Point{Index: index, Time: s.GetTime(), Epoch: entry.GetArchiveEpoch()}
+	point := &archivepb.Point{Index: index, Time: s.GetTime(), Epoch: entry.GetArchiveEpoch(), Sequence: s.shared.Root.Sequence}
 	shardMap := s.GetShardMap()
 	// A conversion counts as a change of the shard map, so no cut has points of two format versions.
 	point.ShardMapEpoch, point.RemovedGroups = formatversion.Latest<<formatVersionShift+shardMap.GetEpoch(), shardMap.ListRemovedGroups()
@@ -21,8 +21,9 @@ func (s *State) NewArchivePoint(index uint64, entry *enginepb.Entry) *archivepb.
 	}
 	for group := range shardMap.GetGroupCount() {
 		stream := s.GetStream(group)
-		point.Streams = append(point.Streams,
-			&archivepb.Stream{LastSent: stream.LastSent, LastAcknowledged: stream.LastAcknowledged, LastReceived: stream.LastReceived})
+		point.Streams = append(point.Streams, &archivepb.Stream{
+			LastSent: stream.LastSent, LastAcknowledged: stream.LastAcknowledged, LastReceived: stream.LastReceived, IntentSequence: stream.IntentSequence,
+		})
 	}
 	return point
 }

@@ -107,6 +107,10 @@ func (s *State) handleGroupMessage(source int, message *exchange.Message) {
 		s.participant.HandleUnprepare(transaction)
 	case exchange.KindCommit, exchange.KindAbort:
 		s.participant.HandleOutcome(source, message)
+	case exchange.KindDirectCommit:
+		s.handleDirectCommit(source, message)
+	case exchange.KindIntentFloor:
+		s.handleIntentFloor(source, message.IntentFloor)
 	case exchange.KindCheck:
 		s.participant.HandleCheck(source, message)
 
@@ -185,6 +189,8 @@ func (s *State) handleTimer(timer timers.Timer) {
 
 	case timers.UndecidedWait:
 		s.counter.ExpireUndecidedWait(s.holds.FindParticipation(subject), operationID)
+	case timers.IntentSuspension:
+		s.intents.EndSuspension(timer)
 
 	case timers.Message:
 		s.channel.ExpireMessage(subject)
@@ -229,6 +235,7 @@ func (s *State) handleExpired(source int, message *exchange.Message) {
 
 func (s *State) passBarrier(group int) {
 	s.exchange.PassBarrier(group)
+	s.counter.ResumeIntentWaiters(group)
 	s.counter.ResumeAllBlockedWaiters(0)
 	s.exchange.ResumeBarrierWaiters(group)
 }

@@ -54,7 +54,9 @@ func DecodeEntry(entry *enginepb.Entry, encoded []byte) (err error) {
 		case entryStepsTag:
 			err = tables.ClearValue(appendCommand(&entry.Steps)).UnmarshalVTUnsafe(reader.Bytes)
 		case entryDecisionsTag:
-			err = tables.ClearValue(appendCommand(&entry.Decisions)).UnmarshalVTUnsafe(reader.Bytes)
+			decision := appendCommand(&entry.Decisions)
+			*decision = enginepb.Decision{IntentGroups: decision.IntentGroups[:0], IntentIds: decision.IntentIds[:0], IntentSequences: decision.IntentSequences[:0]}
+			err = decision.UnmarshalVTUnsafe(reader.Bytes)
 		default:
 			err = entry.UnmarshalVTUnsafe(encoded[reader.Start:reader.End])
 		}
@@ -95,16 +97,17 @@ var (
 	chunkContentAddresses = []addressPath{{2, []addressPath{{3, operationAddresses}, {5, effectAddresses}}}}
 	// enginepb.Step has a programpb.Step as its progress.
 	stepAddresses = []addressPath{{4, progressAddresses}}
-	// enginepb.Entry has starts with their first steps, chunks with a content, and steps.
+	// enginepb.Entry has starts with their first steps, chunks with a content, steps, and requests for intents.
 	entryAddresses = []addressPath{
 		{7, []addressPath{{6, stepAddresses}}},
 		{11, []addressPath{{3, chunkContentAddresses}}},
 		{13, stepAddresses},
+		{42, []addressPath{{fieldNumber: 3}}},
 	}
 )
 
-// AppendAddresses appends the counters and map entries that an encoded log entry names in an operation or an effect,
-// and that belong to this group. Apply needs no other value from the disk; see Table. The result shares memory
+// AppendAddresses appends the counters and map entries that an encoded log entry names in an operation, an effect or a request
+// for intents, and that belong to this group. Apply needs no other value from the disk; see Table. The result shares memory
 // with encodedEntry and may have duplicates. It depends on no state except the shard map.
 func (s *State) AppendAddresses(addresses [][]byte, encodedEntry []byte) [][]byte {
 	return s.appendAddressesAt(addresses, encodedEntry, entryAddresses)

@@ -43,6 +43,11 @@ func (s *State) prefetchGroupMessages(source int, messages []*exchange.Message) 
 		case exchange.KindPrepare, exchange.KindCommit, exchange.KindAbort:
 			s.holds.AddEffectPrefetch(message.Effects)
 			s.holds.AddPrefetch(core.NewReference(source, message.Transaction))
+		case exchange.KindDirectCommit:
+			s.holds.AddEffectPrefetch(message.Effects)
+			if message.Transaction != 0 {
+				s.holds.AddPrefetch(core.NewReference(source, message.Transaction))
+			}
 		case exchange.KindAnswer, exchange.KindPrepared:
 			s.home.AddPrefetch(message.Transaction)
 		default:

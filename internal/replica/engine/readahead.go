@@ -69,7 +69,7 @@ func (s *State) ReadAheadAnswers(chunkContents [][]byte) {
 func (s *State) addChunkReadAhead(source int, content []byte) {
 	for kind, number := range exchange.VisitSubjects(content) {
 		switch kind {
-		case exchange.KindPrepare, exchange.KindCommit, exchange.KindAbort:
+		case exchange.KindPrepare, exchange.KindCommit, exchange.KindDirectCommit, exchange.KindAbort:
 			s.holds.AddReadAhead(core.NewReference(source, number))
 		case exchange.KindAnswer:
 			s.home.AddReadAhead(number)

@@ -59,7 +59,11 @@ func (s *State) canEnterPhase(change *enginepb.PhaseChange) bool {
 
 // advanceUpgrade follows the other commands and the timers of entry.
 func (s *State) advanceUpgrade(entry *enginepb.Entry) {
-	if s.ApplyPhaseChange(entry) && s.shared.GetUpgradePhase() == core.PhaseDraining {
+	if wasServing := !s.IsQuiesced(); s.ApplyPhaseChange(entry) && s.shared.GetUpgradePhase() == core.PhaseDraining {
+		if wasServing {
+			s.home.PrepareAwaitingTransactions()
+			s.intentTracker.ResetAllStreams()
+		}
 		for _, timer := range s.listSweepTimers() {
 			s.timers.Fire(timer)
 		}
@@ -84,6 +88,8 @@ func (s *State) DescribeUnsettledWork() string {
 		return "unchecked starts of child transactions"
 	case s.channel.HasFences() || s.participant.HasPrepares() || s.counter.HasWaiters():
 		return "prepared transactions"
+	case s.intents.GetCount() > 0:
+		return "intents of other groups"
 	case s.home.AwaitsDecisions():
 		return "transactions without a verdict"
 	}

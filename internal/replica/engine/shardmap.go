@@ -120,7 +120,7 @@ func (s *State) checkGroupMessage(source int, message *exchange.Message) (err er
 		for c := range message.Request.VisitCases {
 			err = cmp.Or(err, s.shared.ShardMap.CheckOwner(c.Address, s.shared.Group))
 		}
-	case exchange.KindPrepare:
+	case exchange.KindPrepare, exchange.KindDirectCommit:
 		for i := range message.Effects {
 			if owner := message.Effects[i].GetOwner(s.shared.ShardMap); owner != s.shared.Group {
 				return fmt.Errorf("an effect from group %d belongs to group %d, not %d, under the shard map of %v",

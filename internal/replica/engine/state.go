@@ -6,7 +6,7 @@
 //
 //	home      participant
 //	          counter  lock  channel  children
-//	holds     handover
+//	holds     handover  intents
 //	exchange  restoration
 //	timers    tasks  catalog  accounts
 //	core
@@ -33,6 +33,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/handover"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
 	"github.com/gendry-freight/reprise/internal/replica/engine/home"
+	"github.com/gendry-freight/reprise/internal/replica/engine/intents"
 	"github.com/gendry-freight/reprise/internal/replica/engine/lock"
 	"github.com/gendry-freight/reprise/internal/replica/engine/participant"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
@@ -51,20 +52,22 @@ type State struct {
 	// cells is nil if all records stay in memory.
 	cells *memory.CellStore
 
-	timers      *timers.State
-	tasks       *tasks.Queue
-	exchange    *exchange.State
-	catalog     *catalog.State
-	restoration *restoration.State
-	accounts    *accounts.Table
-	holds       *holds.State
-	counter     *counter.State
-	lock        *lock.State
-	channel     *channel.State
-	children    *children.State
-	participant *participant.State
-	home        *home.State
-	handover    *handover.State
+	timers        *timers.State
+	tasks         *tasks.Queue
+	exchange      *exchange.State
+	catalog       *catalog.State
+	restoration   *restoration.State
+	accounts      *accounts.Table
+	holds         *holds.State
+	intents       *intents.Table
+	intentTracker *intents.Tracker
+	counter       *counter.State
+	lock          *lock.State
+	channel       *channel.State
+	children      *children.State
+	participant   *participant.State
+	home          *home.State
+	handover      *handover.State
 
 	// deferredCommands has encoded entries that wait for the decision of a move, under the keys from 0 on.
 	deferredCommands tables.NumberMap
@@ -87,8 +90,9 @@ func New(group, groupCount int) *State {
 	s.catalog = catalog.NewState(catalog.Config{Shared: shared})
 	s.restoration = restoration.NewState(restoration.Config{Shared: shared, Catalog: s.catalog}, registry)
 	s.holds = holds.NewState(holds.Config{Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Accounts: s.accounts}, registry)
+	s.intents, s.intentTracker = intents.NewTable(shared, s.timers, s.accounts, registry), intents.NewTracker(shared, s.exchange, registry)
 	s.counter = counter.NewState(counter.Config{
-		Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Accounts: s.accounts, Holds: s.holds,
+		Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Accounts: s.accounts, Holds: s.holds, Intents: s.intents,
 	}, registry)
 	s.lock = lock.NewState(lock.Config{
 		Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Accounts: s.accounts, Holds: s.holds,
@@ -101,7 +105,7 @@ func New(group, groupCount int) *State {
 	}, registry)
 	s.home = home.NewState(home.Config{
 		Shared: shared, Timers: s.timers, Tasks: s.tasks, Exchange: s.exchange, Catalog: s.catalog, Restoration: s.restoration, Holds: s.holds,
-		Participant: s.participant, Report: &s.result.TransactionReport,
+		Intents: s.intentTracker, Participant: s.participant, Report: &s.result.TransactionReport,
 	}, registry)
 	s.holds.SetHome(s.home)
 	s.handover = handover.NewState(handover.Config{
@@ -160,5 +164,6 @@ func (s *State) CheckInvariants() error {
 	participations := append(s.home.CheckInvariants(c, s.children.CountReservedStarts()), s.holds.CheckInvariants(c)...)
 	s.participant.CheckInvariants(c, participations, s.checkPrecopies(c))
 	s.exchange.CheckInvariants(c)
+	s.intents.CheckInvariants(c)
 	return c.GetError()
 }

@@ -37,8 +37,10 @@ type Point struct {
 	HistoryHash     uint64    `protobuf:"fixed64,7,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	ShardMapEpoch   uint64    `protobuf:"varint,8,opt,name=shard_map_epoch,json=shardMapEpoch,proto3" json:"shard_map_epoch,omitempty"`
 	RemovedGroups   []uint32  `protobuf:"varint,9,rep,packed,name=removed_groups,json=removedGroups,proto3" json:"removed_groups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Root.sequence.
+	Sequence      uint64 `protobuf:"varint,20,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Point) Reset() {
@@ -134,14 +136,23 @@ func (x *Point) GetRemovedGroups() []uint32 {
 	return nil
 }
 
+func (x *Point) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // Stream counts the chunks to and from one group.
 type Stream struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	LastSent         uint64                 `protobuf:"varint,1,opt,name=last_sent,json=lastSent,proto3" json:"last_sent,omitempty"`
 	LastAcknowledged uint64                 `protobuf:"varint,2,opt,name=last_acknowledged,json=lastAcknowledged,proto3" json:"last_acknowledged,omitempty"`
 	LastReceived     uint64                 `protobuf:"varint,3,opt,name=last_received,json=lastReceived,proto3" json:"last_received,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The commits so far rely on the intents that the group has granted up to this Point.sequence.
+	IntentSequence uint64 `protobuf:"varint,4,opt,name=intent_sequence,json=intentSequence,proto3" json:"intent_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -191,6 +202,13 @@ func (x *Stream) GetLastAcknowledged() uint64 {
 func (x *Stream) GetLastReceived() uint64 {
 	if x != nil {
 		return x.LastReceived
+	}
+	return 0
+}
+
+func (x *Stream) GetIntentSequence() uint64 {
+	if x != nil {
+		return x.IntentSequence
 	}
 	return 0
 }
@@ -523,7 +541,7 @@ var File_reprise_archive_v1_archive_proto protoreflect.FileDescriptor
 
 const file_reprise_archive_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	" reprise/archive/v1/archive.proto\x12\x12reprise.archive.v1\"\xc4\x02\n" +
+	" reprise/archive/v1/archive.proto\x12\x12reprise.archive.v1\"\xe0\x02\n" +
 	"\x05Point\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
@@ -533,11 +551,13 @@ const file_reprise_archive_v1_archive_proto_rawDesc = "" +
 	"\x10history_sequence\x18\x06 \x01(\x04R\x0fhistorySequence\x12!\n" +
 	"\fhistory_hash\x18\a \x01(\x06R\vhistoryHash\x12&\n" +
 	"\x0fshard_map_epoch\x18\b \x01(\x04R\rshardMapEpoch\x12%\n" +
-	"\x0eremoved_groups\x18\t \x03(\rR\rremovedGroups\"w\n" +
+	"\x0eremoved_groups\x18\t \x03(\rR\rremovedGroups\x12\x1a\n" +
+	"\bsequence\x18\x14 \x01(\x04R\bsequence\"\xa0\x01\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
-	"\rlast_received\x18\x03 \x01(\x04R\flastReceived\"\xa8\x04\n" +
+	"\rlast_received\x18\x03 \x01(\x04R\flastReceived\x12'\n" +
+	"\x0fintent_sequence\x18\x04 \x01(\x04R\x0eintentSequence\"\xa8\x04\n" +
 	"\rSegmentHeader\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\x12\x18\n" +

@@ -76,6 +76,15 @@ func (t *Table) GetTentativeAmounts(address []byte) TentativeAmounts {
 	return amounts
 }
 
+// GetMaxAmount returns the sum of the amount and the prepared credits of a counter. It is subject to the rules for GetAccount.
+func (t *Table) GetMaxAmount(address []byte) int64 {
+	key := memory.HashKey(address)
+	if a := t.findAccount(key); a != nil {
+		return a.Amount + a.PreparedCredit
+	}
+	return t.readValue(key).Amount
+}
+
 // residentScanner is a Data that can list the counters with reservations without reading the disk.
 type residentScanner interface {
 	ScanResident(part int, visit func(address []byte)) (scannedCount int)

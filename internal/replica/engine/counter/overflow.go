@@ -14,8 +14,8 @@ import (
 )
 
 // A credit may fit into its counter because of a debit whose commit is reported, but has not arrived. It therefore
-// overflows only once the homes of the transactions that are prepared on that counter have answered a barrier, during
-// which none of its transaction's counters has changed.
+// overflows only once that counter has no intent, and the homes of the transactions that are prepared on it have answered a
+// barrier, during which none of its transaction's counters has changed.
 
 // AwaitsPreparedChanges is called if checkEffects has failed. It reports whether outcomes in transit may make room for
 // all credits among effects, and then arranges a call of repeatOverflowCheck.
@@ -38,6 +38,9 @@ func (s *State) AwaitsPreparedChanges(p *holds.Participation, effects []progress
 		p.OverflowCheck = holds.OverflowCheck{Clock: s.Root.Clock, AmountsHash: amountsHash}
 	}
 	for _, a := range fullCounters {
+		if s.awaitIntentEnd(p, a) {
+			continue
+		}
 		prepared, exists := a.FindBlockingPrepare(p.OverflowCheck.Clock, s.exchange.MayCommitBy)
 		if !exists {
 			return false

@@ -13,26 +13,26 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
-// RequestCommittedValue serves a reservation or an unlocked read. A transaction that is prepared on the
+// RequestCommittedValue serves a reservation or an unlocked read. A transaction with a prepare or an intent on the
 // address may already be acknowledged as committed, so a read, or a reservation that would fail, first
-// waits for those transactions. undecided.go covers the transactions of this group.
+// waits for those. undecided.go covers the transactions of this group.
 // A read that exceeds the entry's budget waits for a task.
 func (s *State) RequestCommittedValue(p *holds.Participation, h *holds.Hold) {
-	isDeferred := s.accounts.MustDeferLoad(h.Address)
-	if !isDeferred && s.tryCommittedValue(p, h, s.Root.Clock) {
+	isDeferred, arrivalClock := s.accounts.MustDeferLoad(h.Address), s.Root.Clock
+	if !isDeferred && s.tryCommittedValue(p, h, arrivalClock) {
 		return
 	}
-	h.Position, h.BlockingTimestamp = s.TakeSequence(), s.Root.Clock
+	h.Position, h.BlockingTimestamp = s.TakeSequence(), arrivalClock
 	p.InsertHold(h)
 	s.AddWaiter(p, h)
 	if isDeferred {
 		s.tasks.DeferContinuation(tasks.NewContinuation(tasks.BlockedWaiters, h.Address))
-	} else if _, isBlocked := s.accounts.FindPrepared(h.Address, h.BlockingTimestamp, s.exchange.MayCommitBy); !isBlocked {
+	} else if !s.awaitsRemoteCommits(s.accounts.GetAccount(h.Address), h.BlockingTimestamp) {
 		s.moveToUndecidedWaiters(p, h)
 	}
 }
 
-// tryCommittedValue answers the hold unless it has to wait for a prepare at or below BlockingTimestamp.
+// tryCommittedValue answers the hold unless it has to wait for a commit that may precede blockingTimestamp.
 func (s *State) tryCommittedValue(p *holds.Participation, h *holds.Hold, blockingTimestamp int64) bool {
 	a := s.accounts.GetAccount(h.Address)
 	s.accounts.AssertValid(a)
@@ -43,8 +43,7 @@ func (s *State) tryCommittedValue(p *holds.Participation, h *holds.Hold, blockin
 		s.holds.AnswerHold(p, h, s.NewChoice(), 0)
 		return true
 	}
-	_, isBlocked := a.FindBlockingPrepare(blockingTimestamp, s.exchange.MayCommitBy)
-	if isBlocked || s.awaitsUndecided(h, h.Amount-(a.Amount-a.Reserved)) {
+	if s.awaitsRemoteCommits(a, blockingTimestamp) || s.awaitsUndecided(h, h.Amount-(a.Amount-a.Reserved)) {
 		return false
 	}
 	s.answerWithoutGrant(p, h)
@@ -104,7 +103,7 @@ func (s *State) resumeWaiterQueue(c tasks.Continuation, queue *tables.Set[holds.
 			}
 			continue
 		}
-		if _, isBlocked := s.accounts.FindPrepared(h.Address, h.BlockingTimestamp, s.exchange.MayCommitBy); isBlocked {
+		if s.awaitsRemoteCommits(s.accounts.GetAccount(h.Address), h.BlockingTimestamp) {
 			return s.grantCoveredReservations(c)
 		}
 		s.moveToUndecidedWaiters(p, h)

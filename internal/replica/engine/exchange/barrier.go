@@ -68,7 +68,7 @@ func (s *State) ResumeBarrierWaiters(group int) {
 	}
 }
 
-// MayCommitBy reports whether a transaction of home that is prepared here may commit at or below timestamp, or may have
+// MayCommitBy reports whether a transaction of home with a prepare or an intent here may commit at or below timestamp, or may have
 // committed before the clock passed timestamp.
 func (s *State) MayCommitBy(home int, timestamp int64) bool {
 	return s.Root.Streams[home].PassedBarrierClock <= timestamp

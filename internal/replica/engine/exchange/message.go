@@ -27,6 +27,7 @@ const (
 	messageCursorsTag        = 23*wire.TagStride + wire.BytesTag
 	messagePriorityTag       = 24*wire.TagStride + wire.VarintTag
 	messageSequenceTag       = 14*wire.TagStride + wire.VarintTag
+	messageIntentFloorTag    = 15*wire.TagStride + wire.VarintTag
 	messageHandoverTag       = 100*wire.TagStride + wire.BytesTag
 	messageCheckTag          = 80*wire.TagStride + wire.BytesTag
 )
@@ -44,6 +45,9 @@ const (
 	KindSubscribe   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_SUBSCRIBE
 	KindUnsubscribe = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_UNSUBSCRIBE
 	KindPublication = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PUBLICATION
+
+	KindDirectCommit = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_DIRECT_COMMIT
+	KindIntentFloor  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_INTENT_FLOOR
 
 	KindExpire          = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRE
 	KindExpired         = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRED
@@ -79,6 +83,7 @@ type Message struct {
 	Timestamp   int64
 	StartTime   int64
 	Sequence    uint64
+	IntentFloor uint64
 	Check       *enginepb.WaitCheck
 	Request     *progress.Request
 	Effects     []progress.Effect
@@ -118,6 +123,7 @@ func (m *Message) appendField(buffer []byte, tag uint64) []byte {
 	}
 	buffer = wire.AppendNumber(buffer, messageStartTimeTag, uint64(m.StartTime))
 	buffer = wire.AppendNumber(buffer, messageSequenceTag, m.Sequence)
+	buffer = wire.AppendNumber(buffer, messageIntentFloorTag, m.IntentFloor)
 	buffer = wire.AppendRareNumber(buffer, messageMonotonicTimeTag, uint64(m.MonotonicTime))
 	buffer = wire.AppendRareNumber(buffer, messageTimeoutTag, uint64(m.Timeout))
 	buffer = wire.AppendRareNumber(buffer, messageTimeToDeadlineTag, uint64(m.TimeToDeadline))
@@ -155,6 +161,8 @@ func (m *Message) DecodeFields(encoded []byte, s *State) {
 			m.Timestamp = int64(reader.Number)
 		case messageSequenceTag:
 			m.Sequence = reader.Number
+		case messageIntentFloorTag:
+			m.IntentFloor = reader.Number
 		case messageCheckTag:
 			m.Check = &enginepb.WaitCheck{}
 			tables.DecodeMessage(reader.Bytes, m.Check)
@@ -217,9 +225,13 @@ func (s *State) ResetMessages() {
 	s.effects = s.effects[:0]
 }
 
-// IsAnswerOrPublication relies on the kind being the first field of an encoded group message.
-func IsAnswerOrPublication(encoded []byte) bool {
+// IsAnswerOrPublication takes an encoded group message.
+func IsAnswerOrPublication(encoded []byte) bool { return hasKind(encoded, KindAnswer, KindPublication) }
+
+func isCommit(encoded []byte) bool { return hasKind(encoded, KindCommit, KindDirectCommit) }
+
+// hasKind relies on the kind being the first field of an encoded group message.
+func hasKind(encoded []byte, kind, otherKind enginepb.GroupMessageKind) bool {
 	first := wire.NewReader(encoded)
-	return first.Next() && first.Tag == messageKindTag &&
-		(first.Number == uint64(KindAnswer) || first.Number == uint64(KindPublication))
+	return first.Next() && first.Tag == messageKindTag && (first.Number == uint64(kind) || first.Number == uint64(otherKind))
 }

@@ -30,6 +30,9 @@ func (s *State) SendMessage(group int, message *Message) {
 		s.localMessages = append(s.localMessages, message)
 		return
 	}
+	if s.batch.timestamp != 0 {
+		s.endBatch()
+	}
 	offset := len(s.outgoing[group])
 	s.outgoing[group] = message.appendField(s.outgoing[group], ChunkMessagesTag)
 	if len(s.outgoing[group])-offset > maxUnfragmentedBytes {
@@ -143,6 +146,7 @@ func (s *State) DecodeMessageBatches(content []byte, accepts func([]byte) bool, 
 
 // SealChunks adds the messages of the entry to the outbox.
 func (s *State) SealChunks() {
+	s.endBatch()
 	for group := range s.outgoing {
 		s.sealChunk(group)
 	}

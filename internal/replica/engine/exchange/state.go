@@ -6,7 +6,7 @@
 //   - A chunk fits a log entry, whatever the size of a message.
 //   - A message within a group is delivered at the end of its command, never during a call into a role.
 //   - The answer to a barrier follows everything that its group has sent before.
-//   - A chunk's clock is below the timestamp of every COMMIT that follows it in its stream; see GetCommitWatermark.
+//   - A chunk's clock is below the timestamp of every COMMIT and DIRECT_COMMIT that follows it in its stream; see GetCommitWatermark.
 package exchange
 
 import (
@@ -37,7 +37,10 @@ type State struct {
 	divertedContents tables.NumberMap
 
 	// The remaining fields are empty between entries. No record may point to any of them.
-	outgoing      []outgoingChunk
+	outgoing []outgoingChunk
+	batch    creditBatch
+	// hasFullChunk is set if an element of outgoing has reached chunkTargetBytes during the batch.
+	hasFullChunk  bool
 	localAnswers  []LocalAnswer
 	localMessages []*Message
 	messages      tables.Arena[Message]

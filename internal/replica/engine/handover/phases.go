@@ -99,6 +99,7 @@ func (s *State) advanceMove() bool {
 	}
 	switch phase, isSourceAhead := progress.Phase, progress.ReportedPhases[source] > progress.Phase; {
 	case phase == core.MovePlanned && isSourceAhead:
+		s.rows.EndIntents(progress.Move)
 		s.sendMessage(source, s.enterPhase(core.MoveDraining))
 	case phase == core.MoveDraining && isSourceAhead:
 		s.broadcastMessage(s.enterPhase(core.MoveListed))

@@ -104,6 +104,7 @@ func (s *State) advanceSource(progress *enginepb.MoveProgress) bool {
 	case progress.Phase == core.MovePlanned:
 		progress.RetryTime = 0
 		progress.DrainTime = s.Root.Time
+		s.rows.EndIntents(progress.Move)
 		s.broadcastMessage(s.enterTimedPhase(core.MoveDraining))
 	case progress.Phase == core.MoveDraining:
 		s.broadcastList(progress)

@@ -6,7 +6,8 @@
 //
 //	Phase     A group enters it after               From then on
 //	PLANNED   the source                            Nothing is delayed yet. An unreachable group costs no pause.
-//	DRAINING  the source, which has all PLANNED     No step names a key of the shards, so they get no new hold.
+//	DRAINING  the source, which has all PLANNED     No step names a key of the shards, so they get no new hold. They have no
+//	                                                intent either, and every transaction that finishes prepares.
 //	LISTED    the source, which has all DRAINING    The transactions with a row in the shards are listed. They take no step, and
 //	                                                answers to them are diverted. The writes of clients to the shards are void.
 //	FROZEN    all LISTED                            No answer to a listed transaction is in flight. Nothing changes one.
@@ -55,6 +56,9 @@ const (
 // Rows is what a move needs of the other roles.
 type Rows interface {
 	PrecopiedRows
+	// EndIntents precedes the report of DRAINING. It sends the PREPARE of each finished transaction that has sent none, and ends this
+	// group's intents on the shards of move, or all of them if move removes this group.
+	EndIntents(move *enginepb.Move)
 	// CountTransactions returns the number of those with a row in each of shards, but at most limit.
 	CountTransactions(shards []uint32, limit int) []int
 	// ListTransactions returns those with a row in shards, and the topic keys for which those with an ID in shards wait.

@@ -58,6 +58,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 	buffer = tables.AppendBytes(tables.AppendBytes(buffer, t.Input), t.Record)
 	buffer = tables.AppendNumber(tables.AppendNumber(buffer, t.Deployment), t.OperationCount)
 	buffer = tables.AppendNumber(tables.AppendNumber(buffer, t.CancellationCount), t.CancellationHash)
+	buffer = tables.AppendBytes(append(buffer, tables.EncodeFlag(1, t.NeedsPrepare)), t.RemoteReservations)
 	buffer = tables.AppendNumber(tables.AppendNumbers(buffer, t.Participants), len(t.Pending))
 	for _, pending := range t.Pending {
 		buffer = appendPending(buffer, pending)
@@ -98,6 +99,7 @@ func (t *Transaction) DecodeCell(content []byte) {
 	t.Id, t.Program, t.Input, t.Record = r.ReadString(), r.ReadString(), r.ReadBytes(), r.ReadBytes()
 	t.Deployment, t.OperationCount = r.ReadUint32(), r.ReadUint32()
 	t.CancellationCount, t.CancellationHash = r.ReadUint32(), r.ReadNumber()
+	t.NeedsPrepare, t.RemoteReservations = r.ReadUint8() != 0, r.ReadBytes()
 	t.Participants = r.ReadNumbers(t.Participants)
 	for range r.ReadNumber() {
 		pending := t.allocatePending()

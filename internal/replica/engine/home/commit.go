@@ -23,7 +23,7 @@ import (
 const ReleaseTimeout = 3 * time.Second
 
 // finishTransaction starts the two conditions of a commit, which proceed concurrently: the replicas replay the
-// record, and the other participants prepare.
+// record, and the other participants prepare or grant intents.
 func (s *State) finishTransaction(t *Transaction, step *progress.Step) {
 	if !step.HasContinuation {
 		s.deleteCancellation(t)
@@ -47,38 +47,60 @@ func (s *State) finishTransaction(t *Transaction, step *progress.Step) {
 	}
 	s.addFallbacks(t, step.Effects)
 	t.addParticipant(s.Group)
-	var ownerBuffer [8]int
-	owners := ownerBuffer[:0]
-	for i := range step.Effects {
-		owners = append(owners, step.Effects[i].GetOwner(s.ShardMap))
-		t.addParticipant(owners[i])
-	}
 	if len(t.UnreleasedGroups) > 0 && startsTransaction(step) {
 		s.addUnreleasedGroups(t)
 	}
-	t.awaitParticipants()
-	for _, group := range t.Participants {
-		s.effectBuffer = s.effectBuffer[:0]
-		for i, owner := range owners {
-			if owner == int(group) {
-				s.effectBuffer = append(s.effectBuffer, step.Effects[i])
-			}
-		}
-		if effects := s.effectBuffer; int(group) == s.Group {
-			t.local.Effects = append(t.local.Effects, effects...)
-		} else {
-			prepare := s.exchange.NewMessage(exchange.KindPrepare, t.Number)
-			prepare.Effects = effects
-			s.exchange.SendMessage(int(group), prepare)
+	t.Ending.Awaited = append(t.awaitedStorage[:0], uint32(s.Group))
+	for i := range step.Effects {
+		if step.Effects[i].GetOwner(s.ShardMap) == s.Group {
+			t.local.Effects = append(t.local.Effects, step.Effects[i])
 		}
 	}
-	s.recordMessageOwners(t, step.Effects, owners)
-	s.recordUnlockedWriteOwners(t, step.Effects, owners)
+	if !s.intents.TryAwaitIntents(t.Number, &t.Transaction, step) {
+		s.sendPrepares(t, step.Effects)
+	}
 	var awaitsStartChecks bool
 	t.Ending.Sequence, awaitsStartChecks = s.participant.PrepareLocal(&t.local)
 	if !awaitsStartChecks {
 		t.removeAwaited(s.Group)
 	}
+}
+
+// sendPrepares adds the owners of effects to the participants of t, and awaits the prepare of each but this group.
+func (s *State) sendPrepares(t *Transaction, effects []progress.Effect) {
+	var ownerBuffer [8]int
+	owners := s.appendOwners(ownerBuffer[:0], effects)
+	for _, owner := range owners {
+		t.addParticipant(owner)
+	}
+	for _, group := range t.Participants {
+		if int(group) != s.Group {
+			prepare := s.exchange.NewMessage(exchange.KindPrepare, t.Number)
+			prepare.Effects = s.selectOwnedEffects(effects, owners, int(group))
+			s.exchange.SendMessage(int(group), prepare)
+			t.Ending.Awaited = append(t.Ending.Awaited, group)
+		}
+	}
+	s.recordMessageOwners(t, effects, owners)
+	s.recordUnlockedWriteOwners(t, effects, owners)
+}
+
+func (s *State) appendOwners(owners []int, effects []progress.Effect) []int {
+	for i := range effects {
+		owners = append(owners, effects[i].GetOwner(s.ShardMap))
+	}
+	return owners
+}
+
+// selectOwnedEffects returns the effects whose element of owners is group. The next call overwrites the result.
+func (s *State) selectOwnedEffects(effects []progress.Effect, owners []int, group int) []progress.Effect {
+	s.effectBuffer = s.effectBuffer[:0]
+	for i, owner := range owners {
+		if owner == group {
+			s.effectBuffer = append(s.effectBuffer, effects[i])
+		}
+	}
+	return s.effectBuffer
 }
 
 func (t *Transaction) awaitParticipants() {
@@ -119,7 +141,11 @@ func (s *State) ApplyDecision(decision *enginepb.Decision) {
 		s.failCommit(t, t.Ending.HoldCause)
 		return
 	}
-	s.commitIfReady(t)
+	if t.Ending.AwaitsIntents {
+		s.commitDirectly(t, decision)
+	} else {
+		s.commitIfReady(t)
+	}
 }
 
 // HandlePrepared records the answer of source to a PREPARE.
@@ -144,23 +170,31 @@ func (t *Transaction) removeAwaited(group int) {
 	t.Ending.Awaited = slices.DeleteFunc(t.Ending.Awaited, func(awaited uint32) bool { return int(awaited) == group })
 }
 
-// commitIfReady is the only place where a transaction commits.
+// isReadyToCommit reports whether t is certified, awaits no group and passes the checks of this one. A failed check aborts or holds it.
 //
 // The home group does not prepare. It decides and applies in one step, so it can still refuse here, and no read of its
-// keys can miss a decided commit. The timestamp is above its clock, and thus above that of every read that it has
-// completed, and is at least that of each prepare.
-func (s *State) commitIfReady(t *Transaction) {
+// keys can miss a decided commit.
+func (s *State) isReadyToCommit(t *Transaction) bool {
 	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) || s.quarantineUndoneAbort(t) {
-		return
+		return false
 	}
-	if failure, isWaiting := s.participant.CheckLocal(&t.local); isWaiting {
-		return
-	} else if failure != nil {
-		s.failCommit(t, failure)
-		return
+	failure, isWaiting := s.participant.CheckLocal(&t.local)
+	if isWaiting {
+		return false
 	}
-	if failure := t.checkTopicCursors(); failure != nil {
+	if failure == nil {
+		failure = t.checkTopicCursors()
+	}
+	if failure != nil {
 		s.failCommit(t, failure)
+	}
+	return failure == nil
+}
+
+// commitIfReady commits a transaction whose participants prepare. The timestamp is above this group's clock, and thus above that
+// of every read that it has completed, and is at least that of each prepare.
+func (s *State) commitIfReady(t *Transaction) {
+	if !s.isReadyToCommit(t) {
 		return
 	}
 	if t.hasWithdrawnPositions() {
@@ -182,10 +216,16 @@ func (s *State) commitIfReady(t *Transaction) {
 	if t.Ending.HasContinuation {
 		next := s.openNextStage(t)
 		commit.Sequence, outcome.Id = next.Number, keyspace.NewStageID(t.Id, next.GetCommittedStageCount())
-	} else {
-		s.deleteAllDeadlines(t)
 	}
 	s.sendOutcome(t, commit)
+	s.completeCommit(t, commit, outcome)
+}
+
+// completeCommit is this group's part of the commit of t.
+func (s *State) completeCommit(t *Transaction, commit *exchange.Message, outcome *historypb.Outcome) {
+	if !t.Ending.HasContinuation {
+		s.deleteAllDeadlines(t)
+	}
 	s.participant.CommitLocal(&t.local, t.takeMarkSequence(), commit)
 	outcome.Timestamp, outcome.Result = commit.Timestamp, progress.FindResult(t.Ending.Completion)
 	outcome.SideEffects = s.encodeSideEffects(t)
@@ -216,6 +256,7 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 		t.Ending = t.resetEnding()
 	}
 	s.stopWithdrawalTimer(t)
+	s.intents.StopAwaiting(t.Number, t.Ending)
 	t.Phase = phaseAborting
 	t.Ending.Failure = &enginepb.Failure{Code: code, Message: message}
 	if t.FollowUp != nil && len(t.ParentAbort) > 0 {

@@ -60,6 +60,7 @@ func (s *State) failCommit(t *Transaction, failure *enginepb.Failure) {
 // groups that have to confirm this before t can prepare again.
 func (s *State) revokePrepares(t *Transaction) (awaitedGroups []uint32) {
 	s.stopWithdrawalTimer(t)
+	s.intents.StopAwaiting(t.Number, t.Ending)
 	s.participant.UnprepareLocal(&t.local, t.takeMarkSequence())
 	s.sendOutcome(t, s.exchange.NewMessage(exchange.KindUnprepare, t.Number))
 	t.Ending.Awaited = append([]uint32(nil), t.Participants...)

@@ -1,6 +1,8 @@
 package home
 
 import (
+	"slices"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -45,6 +47,7 @@ func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint3
 	t.StartTime, t.Duration, t.HasDefaultDeadline = row.StartTime, row.Deadline-row.StartTime, row.HasDefaultDeadline
 	t.StartDigest, t.UsesFetchIds, t.Runnable = row.StartDigest, row.UsesFetchIds, row.IsRunnable
 	t.OperationCount, t.Participants, t.RejectedOperations = row.OperationCount, row.Participants, row.RejectedOperations
+	t.NeedsPrepare = slices.ContainsFunc(row.Participants, func(group uint32) bool { return int(group) != s.Group })
 	t.CancellationCount, t.CancellationHash = row.CancellationCount, row.CancellationHash
 	t.CancellationDisabled, t.RecentRejections = row.CancellationDisabled, row.RecentRejections
 	t.advanceTopicCursors(row.TopicCursors...) // Format version 5 has not sorted them.

@@ -46,6 +46,9 @@ var transactionFieldRules = map[protoreflect.Name]fieldRules{
 	"follow_up_reservations": {},
 	// They follow from the inherited reservations and consumed messages.
 	"participants": {},
+	// An imported transaction prepares if it has another participant.
+	"needs_prepare":       {exportField: "participants"},
+	"remote_reservations": {exportField: notExported},
 
 	"start_digest":           {stage: copied},
 	"start_time":             {stage: copied},

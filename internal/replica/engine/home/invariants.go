@@ -16,6 +16,7 @@ func (s *State) CheckInvariants(c *core.Checker, reservedCounts map[uint32]uint6
 	var transactions []*enginepb.Transaction
 	var deadlines, abortedDeadlines memory.Timeline
 	var cancellationCount, overdueCount uint64
+	var awaitingNumbers []uint64
 	participationCount := 0
 	for _, t := range s.transactions.ListRecords() {
 		transactions, participations = append(transactions, &t.Transaction), append(participations, &t.local)
@@ -31,8 +32,13 @@ func (s *State) CheckInvariants(c *core.Checker, reservedCounts map[uint32]uint6
 				overdueCount++
 			}
 		}
+		if t.Ending.GetAwaitsIntents() {
+			awaitingNumbers = append(awaitingNumbers, t.Number)
+			c.Require(t.NeedsDecision(), "transaction %q awaits intents in %v", t.Id, t.Phase)
+		}
 		s.checkTransaction(c, t)
 	}
+	s.intents.CheckInvariants(c, awaitingNumbers)
 	c.Require(s.localParticipationCount == participationCount,
 		"%d local participations are counted, expected %d", s.localParticipationCount, participationCount)
 	c.Require(cancellationCount == s.Root.CancellationCount && overdueCount == s.Root.OverdueTransactionCount,

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/intents"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 )
@@ -96,7 +97,7 @@ func (s *State) issueOperation(t *Transaction, issued *progress.Operation) {
 func (s *State) sendRequest(
 	t *Transaction, pending *enginepb.PendingOperation, group int, requested *progress.Request, cases []progress.SelectCase,
 ) {
-	t.addParticipant(group)
+	t.addRequestParticipant(group, requested)
 	pending.Groups = append(pending.Groups, uint32(group))
 	if group == s.Group {
 		s.participant.HandleRequest(&t.local, requested, cases, s.getLocalTimeout(pending), 0, 0)
@@ -196,11 +197,13 @@ func (s *State) sendReleases(t *Transaction, id uint32, groups []uint32, exceptG
 	for _, group := range groups {
 		switch int(group) {
 		case exceptGroup:
+			continue
 		case s.Group:
 			s.participant.HandleRelease(&t.local, id)
 		default:
 			s.exchange.SendOperationMessage(int(group), exchange.KindRelease, t.Number, id)
 		}
+		t.advanceReservation(id, intents.Released)
 	}
 }
 
@@ -234,6 +237,9 @@ func (s *State) HandleAnswer(source int, number uint64, choice *programpb.Choice
 	if s.mustPostponeMessage(t, pending, choice) {
 		s.postponeMessage(t, pending, choice.CaseIndex)
 		return
+	}
+	if pending.Kind == progress.OperationReserve && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK {
+		t.advanceReservation(pending.Id, intents.Granted)
 	}
 	isFirstChoice := !t.Runnable && t.Phase == phaseRunning
 	s.sendReleases(t, pending.Id, pending.Groups, source)

@@ -29,6 +29,8 @@ type TransactionReport struct {
 	Ended []uint64
 	// FullyAttestedCommitCount is the number of commits among them that every replica attested.
 	FullyAttestedCommitCount int
+	// The certified transactions that have awaited intents have either committed under them, or fallen back to a prepare.
+	DirectCommitCount, IntentFallbackCount int
 	// LastHeld is the last transaction that the entry put on hold, or nil.
 	LastHeld *Transaction
 }

@@ -149,6 +149,9 @@ func (s *State) ApplyMovedHolds(move *enginepb.Move, moved *enginepb.MovedHolds)
 		receipt.Owner = m.updateOwner(receipt.Operation, receipt.Owner)
 	}
 	t.Participants = m.updateParticipants(t.Participants)
+	if int(move.Source) == s.Group {
+		t.requirePrepare()
+	}
 	s.updateRemoteWaits(t)
 	if t.Cancellation != nil {
 		for _, awaited := range t.Cancellation.Awaited {
@@ -164,7 +167,10 @@ func (s *State) ApplyMovedReservations(move *enginepb.Move, number uint64, hasRe
 	if !hasRemainingHolds {
 		t.Participants = slices.DeleteFunc(t.Participants, func(group uint32) bool { return group == move.Source })
 	}
-	t.addParticipant(int(move.Target))
+	t.insertParticipant(int(move.Target))
+	if int(move.Source) == s.Group {
+		t.requirePrepare()
+	}
 }
 
 // ApplyMovedHoldsToRow is ApplyMovedHolds for a transaction that moves too.

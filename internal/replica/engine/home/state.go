@@ -7,7 +7,8 @@
 //   - Only a running or held transaction has pending operations or a cancellation.
 //   - A transaction has a deadline until it commits or aborts, and a timer for each sleep and each timeout of a fetch.
 //   - The leader's work has exactly the stored transactions that wait for a step, a fetch or a decision.
-//   - A transaction commits only in commitIfReady, after its decision and every prepare.
+//   - A transaction commits only after isReadyToCommit: in commitIfReady after every prepare, or in commitDirectly under intents.
+//   - Unless a transaction has needs_prepare, its holds in other groups are among its remote_reservations.
 //
 // Apply decides a cancellation. The home asks each owner whether a wait is blocked, and repeats that while an earlier
 // input may still answer it. The first answer fixes the owner's cut. Later messages are recorded as usual, but cause no
@@ -26,6 +27,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/holds"
+	"github.com/gendry-freight/reprise/internal/replica/engine/intents"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/restoration"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
@@ -43,6 +45,7 @@ type State struct {
 	catalog     *catalog.State
 	restoration *restoration.State
 	holds       *holds.State
+	intents     *intents.Tracker
 	participant Participant
 	report      *TransactionReport
 
@@ -71,14 +74,14 @@ type State struct {
 	requestsHash      uint64
 	ended             endedIDs
 	// startedNumbers has the transaction for each Step.StartPosition of the entry, or zero.
-	startedNumbers []uint64
-	steps          [tables.PrefetchBatchSize]progress.Step
-	audit          historypb.Audit
-	effectBuffer   []progress.Effect
-	recordBytes    allocator.Bytes
-	fetchStates    allocator.Values[enginepb.FetchState]
-	lastEndpoint   string
-	peeked         Transaction
+	startedNumbers                  []uint64
+	steps                           [tables.PrefetchBatchSize]progress.Step
+	audit                           historypb.Audit
+	effectBuffer, completionEffects []progress.Effect
+	recordBytes                     allocator.Bytes
+	fetchStates                     allocator.Values[enginepb.FetchState]
+	lastEndpoint                    string
+	peeked                          Transaction
 }
 
 // Participant is the owner of this group's keys. A transaction calls it instead of sending a message, and its commit has one
@@ -113,6 +116,7 @@ type Config struct {
 	Catalog     *catalog.State
 	Restoration *restoration.State
 	Holds       *holds.State
+	Intents     *intents.Tracker
 	Participant Participant
 	Report      *TransactionReport
 }
@@ -121,7 +125,7 @@ type Config struct {
 func NewState(config Config, registry *tables.Registry) *State {
 	s := &State{
 		Shared: config.Shared, timers: config.Timers, tasks: config.Tasks, exchange: config.Exchange, catalog: config.Catalog,
-		restoration: config.Restoration, holds: config.Holds, participant: config.Participant, report: config.Report,
+		restoration: config.Restoration, holds: config.Holds, intents: config.Intents, participant: config.Participant, report: config.Report,
 	}
 	s.transactions.HandleWrite, s.transactions.Loads = s.updateSummaries, &s.Loads
 	s.transactions.BeforeModify = func(number uint64) { s.BeforeModify(core.NewReference(s.Group, number)) }

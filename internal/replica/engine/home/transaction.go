@@ -92,7 +92,7 @@ func (t *Transaction) IsCold() bool {
 
 // GetRowBytes returns about the size of t, which each command on it loads.
 func (t *Transaction) GetRowBytes() int {
-	byteCount := len(t.Input) + len(t.Record) + len(t.Annotations) + len(t.FollowUp.GetInput()) + len(t.Ending.GetCompletion()) + t.local.GetRowBytes()
+	byteCount := len(t.Input) + len(t.Record) + len(t.Annotations) + len(t.RemoteReservations) + len(t.FollowUp.GetInput()) + len(t.Ending.GetCompletion()) + t.local.GetRowBytes()
 	for _, pending := range t.Pending {
 		byteCount += len(pending.Body)
 	}
@@ -141,7 +141,15 @@ func (t *Transaction) GetDeadline() int64 { return t.StartTime + t.Duration }
 // IsHeld reports whether the transaction waits for a migration after a panic.
 func (t *Transaction) IsHeld() bool { return !t.Deleted && t.Phase == phaseHeld }
 
+// addParticipant is called before group gets a hold or an effect of t for which it has to prepare, unless it is the home.
 func (t *Transaction) addParticipant(group int) {
+	if group != t.local.Home {
+		t.requirePrepare()
+	}
+	t.insertParticipant(group)
+}
+
+func (t *Transaction) insertParticipant(group int) {
 	if position, exists := slices.BinarySearch(t.Participants, uint32(group)); !exists {
 		t.Participants = slices.Insert(t.Participants, position, uint32(group))
 	}

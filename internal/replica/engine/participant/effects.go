@@ -68,14 +68,11 @@ func (s *State) applyEffects(p *holds.Participation, commit *exchange.Message) {
 	hasCheckedStarts := s.children.EndPreparedStarts(p.GetReference(), true)
 	for i := range p.Effects {
 		e := &p.Effects[i]
-		change := accounts.Change{Address: e.Address, Timestamp: commit.Timestamp}
 		switch e.Kind {
 		case progress.EffectAdd:
-			a := s.releaseAccount(p, e)
-			change.Delta, change.PreviousAmount = e.Delta, a.Amount
-			a.Amount, *s.changes = a.Amount+e.Delta, append(*s.changes, change)
+			s.addToCounter(s.releaseAccount(p, e), e, commit.Timestamp)
 		case progress.EffectWrite:
-			change.Value, change.WriterID = bytes.Clone(e.DecodeDetails().Value), e.GetWriterID()
+			change := accounts.Change{Address: e.Address, Timestamp: commit.Timestamp, Value: bytes.Clone(e.DecodeDetails().Value), WriterID: e.GetWriterID()}
 			s.applyWrite(p, s.releaseAccount(p, e), change)
 		case progress.EffectMessage:
 			if !hasPreparedMessages {
@@ -87,6 +84,11 @@ func (s *State) applyEffects(p *holds.Participation, commit *exchange.Message) {
 			}
 		}
 	}
+}
+
+func (s *State) addToCounter(a *accounts.Account, e *progress.Effect, timestamp int64) {
+	*s.changes = append(*s.changes, accounts.Change{Address: e.Address, Timestamp: timestamp, Delta: e.Delta, PreviousAmount: a.Amount})
+	a.Amount += e.Delta
 }
 
 func (s *State) discardEffects(p *holds.Participation) {

@@ -30,7 +30,7 @@ func (s *State) HandlePrepare(transaction core.Reference, effects []progress.Eff
 		}
 		return
 	}
-	if s.awaitsEarlierWrites(p, effects) {
+	if s.counter.AwaitsIntentEnd(p, effects) || s.awaitsEarlierWrites(p, effects) {
 		s.storeUnpreparedEffects(p, effects)
 		return
 	}
@@ -228,7 +228,7 @@ func (s *State) CheckLocal(p *holds.Participation) (failure *enginepb.Failure, i
 	if failure := s.checkEffects(p, p.Effects); failure != nil {
 		return failure, s.counter.AwaitsPreparedChanges(p, p.Effects)
 	}
-	return nil, s.awaitsEarlierWrites(p, p.Effects)
+	return nil, s.counter.AwaitsIntentEnd(p, p.Effects) || s.awaitsEarlierWrites(p, p.Effects)
 }
 
 // CommitLocal applies the effects of p, which CheckLocal has just accepted, and releases its holds.

@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - A prepare promises that its effects can be applied, so a COMMIT cannot fail. Its timestamp is at most the clock.
+//     A DIRECT_COMMIT relies on the promises of package intents instead.
 //   - An account is retained once for each waiter and effect on it, and lists exactly the prepares that affect it.
 //   - No request reaches a quarantined key.
 //

@@ -251,6 +251,12 @@ func AppendEffect(effects []Effect, encoded []byte) []Effect {
 	return append(effects, e)
 }
 
+// AppendCounterChange appends the encoding of an ADD effect.
+func AppendCounterChange(buffer, address []byte, delta int64) []byte {
+	buffer = wire.AppendBytes(wire.AppendNumber(buffer, effectKindTag, uint64(EffectAdd)), effectAddressTag, address)
+	return wire.AppendNumber(buffer, effectDeltaTag, protowire.EncodeZigZag(delta))
+}
+
 // ChangesAccount reports whether e changes a counter or a map entry.
 func (e *Effect) ChangesAccount() bool { return e.Kind == EffectAdd || e.Kind == EffectWrite }
 

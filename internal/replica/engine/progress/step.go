@@ -295,6 +295,16 @@ func FindResult(completion []byte) (result []byte) {
 	return result
 }
 
+// AppendCompletionEffects appends the effects of an encoded completion that Apply has accepted.
+func AppendCompletionEffects(effects []Effect, completion []byte) []Effect {
+	for reader := wire.NewReader(completion); reader.Next(); {
+		if reader.Tag == completionEffectsTag {
+			effects = AppendEffect(effects, reader.Bytes)
+		}
+	}
+	return effects
+}
+
 // ListUndecodableReplies returns that field of an encoded programpb.Completion.
 func ListUndecodableReplies(completion []byte) (operations []uint32) {
 	for reader := wire.NewReader(completion); reader.Next(); {

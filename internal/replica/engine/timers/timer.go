@@ -85,6 +85,8 @@ const (
 	Confirmation Kind = 95 // The next attempt to confirm the timeout of a waiting hold, by reference.
 	Archival     Kind = 96 // An aborted transaction's wait for the archive's cut, at the log time of the abort.
 
+	IntentSuspension Kind = 97 // The end of the time in which a counter refuses intents, by address hash.
+
 	ExpiredMessages Kind = 110 // The deletion of the expired messages that are kept for delayed waits.
 
 	Handover Kind = 100 // It has no handler, and only causes an entry in which a move can advance.
