@@ -102,6 +102,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.FetchClaims, s.home.ClaimFetch)
 	// Decisions follow terminations, so a termination wins against a decision in the same entry. Replay requests
 	// follow decisions, so a decided transaction is not replayed again.
+	s.intentTracker.RaiseClock(results.Decisions)
 	applyPrefetched(s, results.Decisions, s.home.PrefetchDecisions, s.home.ApplyDecision)
 	applyEach(s, entry.ReplayRequests, s.home.RequestReplay)
 	// Floors follow decisions, so an entry can end the intents that it uses.

@@ -37,6 +37,9 @@ func PredictIntentAddresses(addresses [][]byte, shardMap *keyspace.ShardMap, hom
 	return intents.PredictAddresses(addresses, shardMap, home, reservations, &step)
 }
 
+// MayRequestIntents is [intents.Tracker.MayRequest].
+func (s *State) MayRequestIntents() bool { return s.intentTracker.MayRequest() }
+
 // VisitIntentHomes is [intents.Table.VisitHomes].
 func (s *State) VisitIntentHomes(address []byte) iter.Seq[int] { return s.intents.VisitHomes(address) }
 

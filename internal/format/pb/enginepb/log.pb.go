@@ -254,7 +254,7 @@ type Entry struct {
 	LatestTime int64 `protobuf:"varint,40,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
 	// The monotonic time in microseconds since the leader's previous entry.
 	ElapsedTime int64 `protobuf:"varint,41,opt,name=elapsed_time,json=elapsedTime,proto3" json:"elapsed_time,omitempty"`
-	// Raises the group's hybrid logical clock: for a snapshot read, and to each IntentAnswer.clock on which a decision relies.
+	// Raises the group's hybrid logical clock, for a snapshot read.
 	MinimumClock      int64               `protobuf:"varint,3,opt,name=minimum_clock,json=minimumClock,proto3" json:"minimum_clock,omitempty"`
 	DeploymentChanges []*DeploymentChange `protobuf:"bytes,4,rep,name=deployment_changes,json=deploymentChanges,proto3" json:"deployment_changes,omitempty"`
 	Exclusion         *Exclusion          `protobuf:"bytes,5,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
@@ -2494,8 +2494,10 @@ type Decision struct {
 	IntentGroups    []uint32 `protobuf:"varint,5,rep,packed,name=intent_groups,json=intentGroups,proto3" json:"intent_groups,omitempty"`
 	IntentIds       []uint64 `protobuf:"varint,6,rep,packed,name=intent_ids,json=intentIds,proto3" json:"intent_ids,omitempty"`
 	IntentSequences []uint64 `protobuf:"varint,7,rep,packed,name=intent_sequences,json=intentSequences,proto3" json:"intent_sequences,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest IntentAnswer.clock of those intents.
+	IntentClock   int64 `protobuf:"varint,8,opt,name=intent_clock,json=intentClock,proto3" json:"intent_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
@@ -2575,6 +2577,13 @@ func (x *Decision) GetIntentSequences() []uint64 {
 		return x.IntentSequences
 	}
 	return nil
+}
+
+func (x *Decision) GetIntentClock() int64 {
+	if x != nil {
+		return x.IntentClock
+	}
+	return 0
 }
 
 var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
@@ -2802,7 +2811,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x12\x1d\n" +
 	"\n" +
 	"input_hash\x18\x06 \x01(\aR\tinputHash\x12%\n" +
-	"\x0estart_position\x18\a \x01(\rR\rstartPosition\"\x97\x02\n" +
+	"\x0estart_position\x18\a \x01(\rR\rstartPosition\"\xba\x02\n" +
 	"\bDecision\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\tattesters\x18\x02 \x01(\rR\tattesters\x12\x1a\n" +
@@ -2811,7 +2820,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\rintent_groups\x18\x05 \x03(\rR\fintentGroups\x12\x1d\n" +
 	"\n" +
 	"intent_ids\x18\x06 \x03(\x04R\tintentIds\x12)\n" +
-	"\x10intent_sequences\x18\a \x03(\x04R\x0fintentSequencesB\x12\n" +
+	"\x10intent_sequences\x18\a \x03(\x04R\x0fintentSequences\x12!\n" +
+	"\fintent_clock\x18\b \x01(\x03R\vintentClockB\x12\n" +
 	"\x10_fetch_operation*\x8b\x01\n" +
 	"\x10DeploymentAction\x12\x1e\n" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +

@@ -15,7 +15,7 @@ func areEligible(shardMap *keyspace.ShardMap, home int, effects []progress.Effec
 	for i := range effects {
 		if e := &effects[i]; e.GetOwner(shardMap) != home {
 			remoteCount++
-			if e.Kind != progress.EffectAdd || e.Delta > maxCredit || remoteCount > maxEffectCount {
+			if e.Kind != progress.EffectAdd || e.Delta > maxCredit || len(e.Encoded) > maxItemBytes || remoteCount > maxEffectCount {
 				return false
 			}
 		}

@@ -39,4 +39,6 @@ const (
 	// The effects and reservations of one transaction in other groups are bounded, because an owner never defers a DIRECT_COMMIT.
 	maxEffectCount      = 32
 	maxReservationCount = 16
+	// maxItemBytes bounds such an effect, and the address of such a reservation.
+	maxItemBytes = 2 << 10
 )

@@ -43,13 +43,13 @@ func (r Reservations) visitItems(yield func(reservation) bool) {
 	}
 }
 
-// AddRequest returns r with the RESERVE requested, unless r is full.
+// AddRequest returns r with the RESERVE requested, unless that would exceed a bound.
 func (r Reservations) AddRequest(requested *progress.Request) (extended Reservations, hasRoom bool) {
 	itemCount := 0
 	for range r.visitItems {
 		itemCount++
 	}
-	if itemCount == maxReservationCount {
+	if itemCount == maxReservationCount || len(requested.Address) > maxItemBytes {
 		return nil, false
 	}
 	const maxHeaderBytes = 1 + 2*binary.MaxVarintLen32 + binary.MaxVarintLen64

@@ -30,15 +30,22 @@ func NewTracker(shared *core.Shared, exchange *exchange.State, registry *tables.
 	return t
 }
 
+// MayRequest reports whether the leader may request intents. During a move or a drain, no intent may follow the reset, and no
+// PREPARE may be delayed until a decision.
+func (t *Tracker) MayRequest() bool {
+	s := t.shared
+	return s.Root.UsesIntents && !s.IsQuiesced() && s.GetMovePhase() < core.MoveDraining && t.isMember(s.Group)
+}
+
+func (t *Tracker) isMember(group int) bool {
+	return group < t.shared.ShardMap.GetGroupCount() && !t.shared.ShardMap.IsRemoved(group)
+}
+
 // TryAwaitIntents reports whether the transaction with the given number, which step has just ended, can do without a PREPARE
 // until its decision. It then sets Ending.awaits_intents. The participants must not include the owners of the effects yet.
 func (t *Tracker) TryAwaitIntents(number uint64, transaction *enginepb.Transaction, step *progress.Step) bool {
 	s := t.shared
-	// The phases of a move or a drain rely on every PREPARE preceding their reports.
-	if !s.Root.UsesIntents || s.IsQuiesced() || s.GetMovePhase() >= core.MoveDraining {
-		return false
-	}
-	if transaction.NeedsPrepare || step.HasContinuation || !areEligible(s.ShardMap, s.Group, step.Effects) {
+	if !t.MayRequest() || transaction.NeedsPrepare || step.HasContinuation || !areEligible(s.ShardMap, s.Group, step.Effects) {
 		return false
 	}
 	hasOtherGroups := slices.ContainsFunc(transaction.Participants, func(group uint32) bool { return int(group) != s.Group })
@@ -67,6 +74,13 @@ func (t *Tracker) StopAwaiting(number uint64, ending *enginepb.Ending) {
 
 // ListAwaiting returns the ascending numbers of the transactions with Ending.awaits_intents.
 func (t *Tracker) ListAwaiting() []uint64 { return slices.Collect(t.awaiting.Scan) }
+
+// RaiseClock precedes the decisions of an entry. It covers the clocks of all of them, so that their commits can share a timestamp.
+func (t *Tracker) RaiseClock(decisions []*enginepb.Decision) {
+	for _, decision := range decisions {
+		t.shared.Root.Clock = max(t.shared.Root.Clock, decision.IntentClock)
+	}
+}
 
 // TryUseIntents reports whether decision names a live intent in each group that needs one for a commit of effects. It then charges
 // the credits to their streams. A stream that has no room for them is reset.
@@ -111,8 +125,7 @@ func (t *Tracker) ApplyFloor(floor *enginepb.IntentFloor) {
 
 func (t *Tracker) raiseFloor(group int, floor uint64) {
 	s := t.shared
-	isMember := func(group int) bool { return group < s.ShardMap.GetGroupCount() && !s.ShardMap.IsRemoved(group) }
-	if s.Root.UsesIntents && group != s.Group && isMember(group) && isMember(s.Group) && floor > s.Root.Streams[group].IntentFloor {
+	if s.Root.UsesIntents && group != s.Group && t.isMember(group) && t.isMember(s.Group) && floor > s.Root.Streams[group].IntentFloor {
 		s.Root.Streams[group].IntentFloor = floor
 		message := t.exchange.NewMessage(exchange.KindIntentFloor, 0)
 		message.IntentFloor = floor
@@ -149,6 +162,5 @@ func (t *Tracker) CheckInvariants(c *core.Checker, awaitingNumbers []uint64) {
 		expected.Insert(number)
 	}
 	c.RequireEqual("intents.awaiting", &t.awaiting, &expected)
-	c.Require(len(awaitingNumbers) == 0 || !t.shared.IsQuiesced() && t.shared.GetMovePhase() < core.MoveDraining,
-		"the transactions %v have sent no PREPARE before a drain", awaitingNumbers)
+	c.Require(len(awaitingNumbers) == 0 || t.MayRequest(), "the transactions %v have sent no PREPARE before a drain", awaitingNumbers)
 }
