@@ -77,7 +77,7 @@ func describeDurableState(s *State) (lines []string) {
 	addLine := func(values ...any) { lines = append(lines, fmt.Sprintln(values...)) }
 	root := proto.CloneOf(s.shared.Root)
 	root.Upgrade, root.Streams, root.OutputHash, root.FirstAwaitedMark = nil, nil, 0, 0
-	root.NextTimerQueue, root.MonotonicTimerCount, root.ExpiredMessageBytes = 0, 0, 0
+	root.NextTimerQueue, root.MonotonicTimerCount, root.ExpiredMessageBytes, root.UsesIntents = 0, 0, 0, false
 	addLine(root)
 	describeMessage := func(m *channel.StoredMessage) {
 		stored := proto.CloneOf(&m.StoredMessage)
@@ -105,7 +105,7 @@ func describeDurableState(s *State) (lines []string) {
 	}
 	getTransactions(s).ScanShard(tables.AllShards, func(t *home.Transaction) {
 		stored := proto.CloneOf(&t.Transaction)
-		stored.DeadlineExtensions = nil
+		stored.DeadlineExtensions, stored.RemoteReservations, stored.NeedsPrepare = nil, nil, false
 		if stored.Cancellation != nil {
 			stored.Cancellation.Sequence = 0
 		}
@@ -209,7 +209,7 @@ func TestRowsCoverEveryField(t *testing.T) {
 		exceptions  string
 	}{
 		{&enginepb.Root{}, &exportpb.Header{}, "backup_cut restoration upgrade output_hash first_awaited_mark next_timer_queue " +
-			"monotonic_timer_count overdue_transaction_count cancellation_count expired_message_bytes " +
+			"monotonic_timer_count overdue_transaction_count cancellation_count expired_message_bytes uses_intents " +
 			"placement handover"}, // Like a restore, an export ends an unfinished resize.
 		// TestSealAwaitsEachPartOfAMove shows that progress and precopy are absent. The next resize repeats the rest.
 		{&enginepb.Handover{}, &exportpb.Header{}, "progress precopy move_number history_copy required_digests deployment_source stored_digests " +
@@ -217,7 +217,8 @@ func TestRowsCoverEveryField(t *testing.T) {
 		{&enginepb.Deployment{}, &exportpb.Deployment{}, "paused open_transaction_count held_transaction_count"},
 		{&enginepb.Restoration{}, &exportpb.Restoration{}, "predecessors"},
 		{&enginepb.HeldEndpoint{}, &exportpb.HeldEndpoint{}, ""},
-		{&enginepb.Transaction{}, &exportpb.Transaction{}, "duration phase runnable ending deadline_extensions scan_number awaits_archived_abort unreleased_groups pending_releases"},
+		{&enginepb.Transaction{}, &exportpb.Transaction{}, "duration phase runnable ending deadline_extensions scan_number awaits_archived_abort unreleased_groups pending_releases " +
+			"remote_reservations needs_prepare"},
 		{&enginepb.Cancellation{}, &exportpb.Cancellation{}, "sequence"},
 		{&enginepb.AwaitedOperation{}, &exportpb.AwaitedOperation{}, ""},
 		{&enginepb.GroupCut{}, &exportpb.GroupCut{}, ""},

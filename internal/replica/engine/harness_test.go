@@ -61,6 +61,8 @@ type cluster struct {
 	applyEntry  func(state *State, encoded []byte) *Result
 	// observeResult may be nil.
 	observeResult func(*Result)
+	// intentLeaders is nil, or decides the transactions that await intents.
+	intentLeaders *intentLeaders
 }
 
 func newCluster(t testing.TB, groupCount int) *cluster {
@@ -196,9 +198,12 @@ func (c *cluster) applyNext(group int) {
 		})
 	}
 	for _, t := range result.Replays {
-		if !c.withholdDecisions {
+		if !c.withholdDecisions && (c.intentLeaders == nil || !t.Ending.GetAwaitsIntents()) {
 			next.Decisions = append(next.Decisions, &enginepb.Decision{Transaction: t.Number, Attesters: 0b111})
 		}
+	}
+	if c.intentLeaders != nil {
+		c.intentLeaders.handleResult(group, entry, result)
 	}
 	var block historypb.Block
 	tables.DecodeMessage(result.EncodedBlock, &block)

@@ -13,9 +13,6 @@ import (
 // IntentIDWindow is [intents.IDWindow].
 const IntentIDWindow = intents.IDWindow
 
-// SentCommit is [exchange.SentCommit].
-type SentCommit = exchange.SentCommit
-
 // AppendIntentAddresses appends the counters on which t needs an intent, if it has Ending.awaits_intents. They share memory with t.
 func (s *State) AppendIntentAddresses(addresses [][]byte, t *Transaction) [][]byte {
 	if !t.Ending.GetAwaitsIntents() {
@@ -48,14 +45,6 @@ func (s *State) HasIntents(home int) bool { return s.intents.HasHome(home) }
 
 // GetIntentCount is [intents.Table.GetCount].
 func (s *State) GetIntentCount() int { return s.intents.GetCount() }
-
-// VisitSentCommits is [exchange.State.VisitSentCommits].
-func (s *State) VisitSentCommits(owner int, afterSequence uint64, visit func(SentCommit)) {
-	s.exchange.VisitSentCommits(owner, afterSequence, visit)
-}
-
-// IsStreamDeferred is [exchange.State.IsStreamDeferred].
-func (s *State) IsStreamDeferred(group int) bool { return s.exchange.IsStreamDeferred(group) }
 
 func (s *State) applyIntentRequest(request *enginepb.IntentRequest) {
 	s.result.IntentAnswers = append(s.result.IntentAnswers, s.intents.ApplyRequest(request))

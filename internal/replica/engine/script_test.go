@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -17,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
+	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -36,6 +38,13 @@ import (
 //	cut GROUP, heal       The chunks from and to that group wait in between.
 //	allow BACKLOG_ALLOWANCE
 //	get ADDRESS
+//	elect GROUP           The first entry of a leader. The transactions of a group that has had none prepare.
+//	intent HOME INTENT_ID The input has one address per line. An ID counts from the last reset of its stream.
+//	floor HOME OWNER INTENT_ID
+//	move KEY GROUP        It moves the shard of that key.
+//	drain
+//
+// In the input of certify, a line "OWNER INTENT_ID" names an intent, and a line with an ID certifies that one in the same entry.
 func TestScripts(t *testing.T) {
 	t.Parallel()
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
@@ -97,9 +106,11 @@ func (s *script) runCommand(t *testing.T, command string, arguments []string, in
 		clear(s.isCutOff)
 	case "allow":
 		s.drawAllowances = func() (control, backlog uint32) { return 100, uint32(s.parseNumber(arguments[0])) }
+	case "elect", "intent", "floor", "move", "drain":
+		s.runIntentCommand(command, arguments, input)
 	case "get":
 		address := s.parseAddress(arguments[0])
-		if state := s.states[keyspace.GetOwner(address, len(s.states))]; keyspace.GetKind(address) == keyspace.Counter {
+		if state := s.states[s.getShardMap().GetOwner(address)]; keyspace.GetKind(address) == keyspace.Counter {
 			fmt.Fprintf(&s.output, "amount=%d reserved=%d\n", DecodeCounter(state.GetValue(address)), state.GetTentativeAmounts(address).Reserved)
 		} else {
 			fmt.Fprintf(&s.output, "%q\n", state.GetValue(address))
@@ -119,7 +130,7 @@ func (s *script) runTransactionCommand(command, id, input string) {
 		s.executeStep = func(t *Transaction) []byte { return s.parseStep(input, t.OperationCount) }
 		entry.Steps = []*enginepb.Step{s.newStep(s.states[group].FindTransaction(number))}
 	case "certify":
-		entry.Decisions = []*enginepb.Decision{{Transaction: number, Attesters: 0b111}}
+		entry.Decisions = s.parseDecisions(group, number, input)
 	case "cancel":
 		entry.Cancellations = []string{id}
 	case "terminate":
@@ -221,6 +232,12 @@ func (s *script) applyAndPrint(state *State, encoded []byte) *Result {
 	for _, outcome := range result.Block.Outcomes {
 		fmt.Fprintln(&s.output, s.names[outcome.Id], "ends:", cmp.Or(outcome.ErrorCode, "committed"))
 	}
+	for _, answer := range result.IntentAnswers {
+		fmt.Fprintln(&s.output, "group", state.shared.Group, "answers, and refuses", answer.RefusedIndexes)
+	}
+	if result.UncoveredEffectCount > 0 {
+		fmt.Fprintln(&s.output, "effects without an intent:", result.UncoveredEffectCount)
+	}
 	for _, sequence := range result.ScheduledStarts {
 		fmt.Fprintln(&s.output, s.names[state.GetScheduledStart(sequence).Id], "is scheduled")
 	}
@@ -228,7 +245,11 @@ func (s *script) applyAndPrint(state *State, encoded []byte) *Result {
 		var content enginepb.ChunkContent
 		tables.DecodeMessage(state.GetChunk(group, lastSequence+1), &content)
 		for _, message := range content.Messages {
-			fmt.Fprintf(&s.output, "%d->%d %s\n", state.shared.Group, group, strings.TrimPrefix(message.Kind.String(), "GROUP_MESSAGE_KIND_"))
+			if message.Handover == nil {
+				fmt.Fprintf(&s.output, "%d->%d %s%s\n", state.shared.Group, group, strings.TrimPrefix(message.Kind.String(), "GROUP_MESSAGE_KIND_"), describeDirectEffects(message))
+			} else if message.Handover.Phase == core.MoveDraining {
+				fmt.Fprintf(&s.output, "%d->%d HANDOVER draining\n", state.shared.Group, group)
+			}
 		}
 	}
 	result.Runnable, result.Replays = nil, nil
@@ -243,4 +264,62 @@ func (s *script) printChoice(name string, choice *programpb.Choice) {
 		fmt.Fprint(&s.output, " ", choice.Number)
 	}
 	fmt.Fprintln(&s.output)
+}
+
+func (s *script) runIntentCommand(command string, arguments []string, input string) {
+	switch command {
+	case "elect":
+		s.next[s.parseNumber(arguments[0])].ResetsIntents = true
+	case "intent":
+		home := s.parseNumber(arguments[0])
+		request := &enginepb.IntentRequest{Group: uint32(home)}
+		for _, text := range strings.Fields(input) {
+			request.Addresses = append(request.Addresses, s.parseAddress(text))
+		}
+		owner := s.getShardMap().GetOwner(request.Addresses[0])
+		request.Id = s.parseIntentID(home, owner, arguments[1])
+		s.next[owner].IntentRequests = []*enginepb.IntentRequest{request}
+	case "floor":
+		home, owner := s.parseNumber(arguments[0]), s.parseNumber(arguments[1])
+		s.next[home].IntentFloors = []*enginepb.IntentFloor{{Group: uint32(owner), Floor: s.parseIntentID(home, owner, arguments[2])}}
+	case "move":
+		s.requestMoves(map[int]int{keyspace.GetTransactionShard(s.parseKey(arguments[0])): s.parseNumber(arguments[1])})
+	case "drain":
+		for _, entry := range s.next {
+			entry.PhaseChange = &enginepb.PhaseChange{Phase: core.PhaseDraining, Attempt: 1, Timeout: time.Hour.Microseconds()}
+		}
+	}
+}
+
+// parseIntentID returns an ID from before the last reset for "old".
+func (s *script) parseIntentID(home, owner int, text string) uint64 {
+	firstID := s.states[home].GetStream(owner).IntentFloor / IntentIDWindow * IntentIDWindow
+	if text == "old" {
+		return firstID - 1
+	}
+	return firstID + uint64(s.parseNumber(text))
+}
+
+func (s *script) parseDecisions(home int, number uint64, input string) []*enginepb.Decision {
+	first := &enginepb.Decision{Transaction: number, Attesters: 0b111}
+	decisions := []*enginepb.Decision{first}
+	for line := range strings.Lines(input) {
+		if words := strings.Fields(line); len(words) == 2 {
+			owner := s.parseNumber(words[0])
+			first.IntentGroups, first.IntentSequences = append(first.IntentGroups, uint32(owner)), append(first.IntentSequences, 1)
+			first.IntentIds = append(first.IntentIds, s.parseIntentID(home, owner, words[1]))
+		} else {
+			other := proto.CloneOf(first)
+			other.Transaction, _ = s.states[home].FindTransactionNumber(s.parseKey(words[0]))
+			decisions = append(decisions, other)
+		}
+	}
+	return decisions
+}
+
+func describeDirectEffects(message *enginepb.GroupMessage) (text string) {
+	for i := 0; message.Kind == exchange.KindDirectCommit && i < len(message.Effects); i++ {
+		text += fmt.Sprintf(" %+d", message.Effects[i].Delta)
+	}
+	return text
 }

@@ -77,26 +77,3 @@ func (s *State) endBatch() {
 	}
 	s.hasFullChunk = false
 }
-
-// SentCommit is a COMMIT or a DIRECT_COMMIT in the outbox.
-type SentCommit struct {
-	ChunkSequence uint64
-	// Transaction is zero for summed credits.
-	Transaction uint64
-	Timestamp   int64
-	// Effects is empty in a COMMIT, whose PREPARE has had them.
-	Effects []progress.Effect
-}
-
-// VisitSentCommits is called between entries. It visits the commits in the unacknowledged chunks to owner that follow
-// afterSequence, in order. Each is valid during the call.
-func (s *State) VisitSentCommits(owner int, afterSequence uint64, visit func(SentCommit)) {
-	stream := s.GetStream(owner)
-	for sequence := max(afterSequence, stream.LastAcknowledged) + 1; sequence <= stream.LastSent; sequence++ {
-		s.DecodeMessageBatches(s.GetChunk(owner, sequence), isCommit, func(batch []*Message) {
-			for _, message := range batch {
-				visit(SentCommit{sequence, message.Transaction, message.Timestamp, message.Effects})
-			}
-		})
-	}
-}

@@ -225,13 +225,9 @@ func (s *State) ResetMessages() {
 	s.effects = s.effects[:0]
 }
 
-// IsAnswerOrPublication takes an encoded group message.
-func IsAnswerOrPublication(encoded []byte) bool { return hasKind(encoded, KindAnswer, KindPublication) }
-
-func isCommit(encoded []byte) bool { return hasKind(encoded, KindCommit, KindDirectCommit) }
-
-// hasKind relies on the kind being the first field of an encoded group message.
-func hasKind(encoded []byte, kind, otherKind enginepb.GroupMessageKind) bool {
+// IsAnswerOrPublication relies on the kind being the first field of an encoded group message.
+func IsAnswerOrPublication(encoded []byte) bool {
 	first := wire.NewReader(encoded)
-	return first.Next() && first.Tag == messageKindTag && (first.Number == uint64(kind) || first.Number == uint64(otherKind))
+	return first.Next() && first.Tag == messageKindTag &&
+		(first.Number == uint64(KindAnswer) || first.Number == uint64(KindPublication))
 }
