@@ -23,6 +23,10 @@ func (c *Client) ReadIndex(done func(error)) {
 	}
 }
 
+// GetCommitIndex returns the present commit index of the Node, which is ahead of the applied entries and of GetStatus. If
+// this node has applied an entry of its term, and still leads after the call, no replica had applied a later entry before the call.
+func (c *Client) GetCommitIndex() uint64 { return c.node.reads.commitIndex.Load() }
+
 // sendReads relies on the Node to end its reads in order, so that a result is never taken for an earlier call.
 func (c *Client) sendReads() {
 	callCount := c.reads.finishedCount + len(c.reads.callbacks)

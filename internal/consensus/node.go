@@ -213,6 +213,7 @@ func (n *Node) updateRaftState(ready *raft.Ready) {
 	previousHardState, previousSoftState := n.hardState, n.softState
 	if !raft.IsEmptyHardState(ready.HardState) {
 		n.hardState = decodeHardState(ready.HardState)
+		n.reads.commitIndex.Store(n.hardState.commit)
 	}
 	if ready.SoftState != nil {
 		n.softState = *ready.SoftState

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 )
@@ -22,6 +23,8 @@ type readBatch struct {
 type readQueue struct {
 	batches      []*readBatch
 	requestCount uint64
+	// commitIndex is that of the last Ready. It is stored before the messages of that Ready leave, and loaded on any stage.
+	commitIndex atomic.Uint64
 }
 
 // readIndex is Client.ReadIndex on the log stage, for the entries up to n.applied. The calls end in order.

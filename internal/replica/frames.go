@@ -92,7 +92,7 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, frame *peerpb.Frame) {
 	if !isAccepted {
 		return
 	}
-	frame.ReadRequests = r.shardMap.refuseReads(from, frame.ReadRequests, r.IsLeading())
+	r.shardMap.refuseReads(from, frame, r.IsLeading())
 	if frame.Status != nil && from.Group == r.config.Self.Group {
 		r.receiveStatus(from.Slot, frame.Status)
 	} else {

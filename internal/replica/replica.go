@@ -238,7 +238,7 @@ func (r *Replica) createComponents(env environment, record *archiveRecord) {
 		environment: env, machine: r.machine, directories: r.loader.rows, restart: r.stopForReplacement,
 		isStateUsable: func() bool { return !r.isStopped && !r.divergence.hasApplyFailed() },
 	}
-	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, func(address []byte) int {
+	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, r.clock.GetPresentTime, func(address []byte) int {
 		return r.shardMap.getPresentMap().GetOwner(address)
 	})
 	r.readCoordinator.IsCutOff = func() bool { return !r.IsLeading() && r.statuses.isCutOff() }

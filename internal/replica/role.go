@@ -81,7 +81,7 @@ func (r *Replica) startLeading(term uint64) {
 		},
 		Stage: config.Stages[platform.StageState], Scheduling: r.scheduling,
 		State: r.machine.state, Data: r.machine.data, History: r.history, Clock: r.clock, Peers: r.peers,
-		Tasks: r.newTaskQueue(), ReadIndex: r.consensus.ReadIndex, DescribeGroup: r.describeGroup,
+		Tasks: r.newTaskQueue(), ReadIndex: r.consensus.ReadIndex, GetCommitIndex: r.consensus.GetCommitIndex, DescribeGroup: r.describeGroup,
 		ListUnusedDeployments: config.ListUnusedDeployments, EnsureDeployment: r.Deployments.ensureDeployment,
 		IsArchived: r.archive.isArchived,
 	})

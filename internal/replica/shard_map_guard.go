@@ -239,12 +239,14 @@ func (g *shardMapGuard) checkRead(addresses [][]byte, isLeading bool) error {
 	return g.refusal
 }
 
-// refuseReads answers the requests that this replica must not serve, and returns the others.
-func (g *shardMapGuard) refuseReads(
-	from platform.NodeID, requests []*peerpb.ReadRequest, isLeading bool,
-) []*peerpb.ReadRequest {
-	accepted := requests[:0]
-	for _, readRequest := range requests {
+// refuseReads answers the requests and queries that this replica must not serve, and removes them from frame.
+func (g *shardMapGuard) refuseReads(from platform.NodeID, frame *peerpb.Frame, isLeading bool) {
+	if len(frame.CommitQueries) > 0 && g.checkRead(nil, isLeading) != nil {
+		frame.CommitQueries = nil
+		g.peers.Send(from, &peerpb.Frame{}) // Its header names the leader.
+	}
+	accepted := frame.ReadRequests[:0]
+	for _, readRequest := range frame.ReadRequests {
 		if err := g.checkRead(readRequest.Addresses, isLeading); err != nil {
 			reply := &peerpb.ReadReply{Id: readRequest.Id, Failure: err.Error()}
 			g.peers.Send(from, &peerpb.Frame{ReadReplies: []*peerpb.ReadReply{reply}})
@@ -252,5 +254,5 @@ func (g *shardMapGuard) refuseReads(
 			accepted = append(accepted, readRequest)
 		}
 	}
-	return accepted
+	frame.ReadRequests = accepted
 }

@@ -186,7 +186,7 @@ func TestEntryLoadsAPartOfManyLargeMessages(t *testing.T) {
 	}
 }
 
-func TestDeferredChunkIsNeitherAcknowledgedNorAWatermark(t *testing.T) {
+func TestDeferredChunkIsNotAcknowledged(t *testing.T) {
 	c := newCluster(t, 2)
 	getAddress := func(index int) []byte { return keyspace.NewAddress(keyspace.Channel, "name", c.findKey(index, 1)) }
 	c.startLargeRows(getAddress)
@@ -197,9 +197,9 @@ func TestDeferredChunkIsNeitherAcknowledgedNorAWatermark(t *testing.T) {
 	c.runRound()
 	state := reloadState(t, c.states[0])
 	lastReceived := state.GetStream(1).LastReceived
-	if state.GetLastHandled(1) >= lastReceived || c.states[0].GetCommitWatermark(1) != 0 || state.DescribeUnsettledWork() == "" {
-		t.Fatalf("chunk %d is deferred, but %d is handled, the watermark is %d, and the unsettled work is %q",
-			lastReceived, state.GetLastHandled(1), c.states[0].GetCommitWatermark(1), state.DescribeUnsettledWork())
+	if state.GetLastHandled(1) >= lastReceived || !state.IsStreamDeferred(1) || state.DescribeUnsettledWork() == "" {
+		t.Fatalf("chunk %d is deferred, but %d is handled, IsStreamDeferred is %t, and the unsettled work is %q",
+			lastReceived, state.GetLastHandled(1), state.IsStreamDeferred(1), state.DescribeUnsettledWork())
 	}
 	c.states[0] = state
 	c.runUntilIdle()

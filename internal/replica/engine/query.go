@@ -81,27 +81,6 @@ func (s *State) ListLeaderWork() (transactions, scheduledStarts []uint64) {
 // GetValue returns the committed value of a counter or map entry, or nil.
 func (s *State) GetValue(address []byte) []byte { return s.accounts.GetValue(address) }
 
-// FindPrepared reports whether a transaction is prepared on address at or below timestamp, and its home. It omits those
-// that a later barrier has found undecided, and those whose home does not satisfy isAwaited. If it finds none, it has called
-// isAwaited for the home of each of the latter.
-func (s *State) FindPrepared(address []byte, timestamp int64, isAwaited func(home int) bool) (home int, exists bool) {
-	transaction, exists := s.accounts.FindPrepared(address, timestamp, func(home int, timestamp int64) bool {
-		return s.exchange.MayCommitBy(home, timestamp) && isAwaited(home)
-	})
-	home, _ = core.SplitReference(transaction)
-	return home, exists
-}
-
-// GetCommitWatermark is [exchange.State.GetCommitWatermark].
-func (s *State) GetCommitWatermark(home int) int64 { return s.exchange.GetCommitWatermark(home) }
-
-// FindAnyPrepared is FindPrepared for all addresses and homes.
-func (s *State) FindAnyPrepared(timestamp int64) (home int, exists bool) {
-	transaction, exists := s.accounts.FindAnyPrepared(timestamp, s.exchange.MayCommitBy)
-	home, _ = core.SplitReference(transaction)
-	return home, exists
-}
-
 // GetTentativeAmounts returns the amounts of one address.
 func (s *State) GetTentativeAmounts(address []byte) accounts.TentativeAmounts {
 	return s.accounts.GetTentativeAmounts(address)

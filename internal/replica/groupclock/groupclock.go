@@ -152,7 +152,12 @@ func (c *Clock) readClocks(now time.Duration, ownTime int64, assumedDelay time.D
 }
 
 // GetTime returns the time for the next entry.
-func (c *Clock) GetTime() int64 {
+func (c *Clock) GetTime() int64 { return c.estimateTime(c.getOffset(c.loop.Now())) }
+
+// GetPresentTime is GetTime without the distance that BeginTerm keeps, so that nodes with correct clocks agree on it.
+func (c *Clock) GetPresentTime() int64 { return c.estimateTime(0) }
+
+func (c *Clock) estimateTime(offset int64) int64 {
 	now, ownTime := c.loop.Now(), c.loop.WallTime().UnixMicro()
 	var buffer [platform.GroupSize]int64
 	readings := c.readClocks(now, ownTime, 0, buffer[:0])
@@ -169,7 +174,7 @@ func (c *Clock) GetTime() int64 {
 	estimate := max(readings[position], c.getLowerBound(now))
 	// The local clock has no message delay in it.
 	if max(ownTime-estimate, estimate-ownTime) <= tolerance.Microseconds() {
-		estimate = ownTime - c.getOffset(now)
+		estimate = ownTime - offset
 	}
 	return max(estimate, c.getFloor(now))
 }

@@ -52,6 +52,8 @@ type Config struct {
 	Tasks *taskqueue.Queue
 	// ReadIndex calls done once everything committed before the call is applied.
 	ReadIndex func(done func(error))
+	// GetCommitIndex is consensus.Client.GetCommitIndex.
+	GetCommitIndex func() uint64
 	// DescribeGroup returns what the replica knows at present.
 	DescribeGroup func() GroupStatus
 	// ListUnusedDeployments calls done with the IDs of the deployments that no group uses, or with none if a group does
@@ -123,8 +125,8 @@ func New(c Config) *Leader {
 	l.link = l.newLink()
 	l.outputs = attestation.NewOutputGate(proposals.MaxUnappliedEntries, c.Data.GetHash)
 	l.reads = read.NewServer(read.ServerConfig{
-		Self: c.Self, Loop: c.Stage, State: c.State, Data: c.Data, Peers: c.Peers,
-		ReadIndex: c.ReadIndex, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
+		Self: c.Self, Loop: c.Stage, State: c.State, Data: c.Data, Peers: c.Peers, GetTime: c.Clock.GetPresentTime,
+		ReadIndex: c.ReadIndex, GetCommitIndex: c.GetCommitIndex, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
 	})
 	l.migrator = migration.New(migration.Config{
 		Group: c.Self.Group, State: c.State, Tasks: c.Tasks, ProposeMigration: l.proposeMigration, After: c.Stage.After,
@@ -211,7 +213,7 @@ func (l *Leader) HandleApplied(
 	}
 	// The gate precedes the reads, so that their replies wait for the confirmation of this entry.
 	l.outputs.HandleApplied(index, stateHash)
-	l.reads.HandleApplied(result.Changes)
+	l.reads.HandleApplied(index, result.Changes)
 	l.deadlocks.HandleApplied()
 	l.logHeldTransaction(result)
 	l.copyHistory()
@@ -225,16 +227,12 @@ func (l *Leader) getStoreBacklog() int {
 // leader of the sender's group.
 func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
 	// The streams need the probes of other groups, and the answers to their own.
-	hasQueries := len(frame.ReadRequests)+len(frame.ReadReplies)+len(frame.DeadlockQueries)+len(frame.DeadlockReplies) > 0
+	hasQueries := len(frame.ReadRequests)+len(frame.ReadReplies)+len(frame.CommitQueries)+len(frame.CommitAnswers)+
+		len(frame.DeadlockQueries)+len(frame.DeadlockReplies) > 0
 	if from.Group != l.config.Self.Group && (leaderChanged || frame.Probe || !hasQueries) {
 		l.postToDispatcher(func(d *dispatcher) { d.receiveFrame(from, frame) })
 	}
-	for _, received := range frame.ReadRequests {
-		l.reads.ReceiveRequest(from, received)
-	}
-	for _, reply := range frame.ReadReplies {
-		l.reads.ReceiveReply(from.Group, reply)
-	}
+	l.reads.ReceiveFrame(from, frame)
 	l.receiveDeadlockMessages(from, frame)
 }
 

@@ -29,11 +29,11 @@ func callDispatcher[Answer any](l *Leader, start func(d *dispatcher, answer func
 	})
 }
 
-func (l *Leader) raiseClock(timestamp int64) {
-	l.postToDispatcher(func(d *dispatcher) {
-		entry := d.proposals.ReserveEntry(0)
+func (l *Leader) raiseClock(timestamp int64, done func(isApplied bool)) {
+	callDispatcher(l, func(d *dispatcher, answer func(bool)) {
+		entry := d.proposals.ReserveEntryWithCallback(0, answer)
 		entry.MinimumClock = max(entry.MinimumClock, timestamp)
-	})
+	}, done)
 }
 
 // SendBarrier proposes a chunk for group that changes no data.

@@ -132,18 +132,28 @@ func (l *changeLog) findLastChange(timestamp int64) int {
 
 func (s *sample) computeChecksum() uint64 { return xxh3.HashSeed(s.value, uint64(s.total)) }
 
-// getValueAt returns the sample with the later changes at or below timestamp, which is at least the sampled clock. All
-// changes from before the sample are thus at or below it too, and the difference of the totals leaves them out.
-// It panics with platform.ErrDamagedMemory if the sample has changed in place.
-func (s *sample) getValueAt(timestamp int64) []byte {
+// sampleChange is the difference between a sample and a later value. Its fields are those of a loggedChange.
+type sampleChange struct {
+	delta int64
+	value []byte
+}
+
+// getChangeAt combines the later changes at or below timestamp, which is at least the sampled clock. All changes from
+// before the sample are thus at or below it too, and the difference of the totals leaves them out.
+func (s *sample) getChangeAt(timestamp int64) sampleChange {
+	last := &s.log.changes[s.log.findLastChange(timestamp)]
+	return sampleChange{last.total - s.total, last.value}
+}
+
+// getValue returns the sample with change. It panics with platform.ErrDamagedMemory if the sample has changed in place.
+func (s *sample) getValue(change sampleChange) []byte {
 	if s.computeChecksum() != s.checksum {
 		panic(fmt.Errorf("%w: the sampled value at address %q does not match its checksum",
 			platform.ErrDamagedMemory, s.log.address))
 	}
-	last := s.log.changes[s.log.findLastChange(timestamp)]
-	if last.total == s.total {
+	if change.delta == 0 {
 		return s.value
 	}
 	// A write that may precede the sampled value of a map entry follows a repetition of the change that has stored that value.
-	return engine.Change{Address: s.log.address, Delta: last.total - s.total, Value: last.value}.ApplyTo(s.value)
+	return engine.Change{Address: s.log.address, Delta: change.delta, Value: change.value}.ApplyTo(s.value)
 }

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"slices"
@@ -39,11 +40,12 @@ type Peers interface {
 	ProbeGroup(group int)
 }
 
-// Coordinator runs snapshot reads on any node: it opens a session at the leader of each group, then completes all
-// of them at the highest clock. A failure starts the whole read again under a new ID.
+// Coordinator runs snapshot reads on any node: it asks the leader of each group for the values at the present time. If one
+// replies with a higher timestamp, it asks the others for that one. A failure starts the whole read again under a new ID.
 type Coordinator struct {
 	loop     platform.Loop
 	peers    Peers
+	getTime  func() int64
 	getOwner func(address []byte) int
 	// IsCutOff, unless nil, reports whether the node hears from no majority of its group. A read then fails instead of
 	// waiting for a silent leader, so that the client tries another node.
@@ -83,10 +85,11 @@ type pendingRead struct {
 	isDelayed bool
 
 	// The remaining fields belong to the present attempt.
-	id           uint64
-	budget       *memoryBudget
-	isCompleting bool
-	timestamp    int64
+	id     uint64
+	budget *memoryBudget
+	// timestamp is that of the requests. isRepeated is set once it is the highest of the replies instead of a time.
+	timestamp  int64
+	isRepeated bool
 }
 
 // readPart is the share of one group.
@@ -95,15 +98,15 @@ type readPart struct {
 	// positions are the indexes of the addresses in the argument of Read.
 	positions []int
 	addresses [][]byte
-	// isAnswered and requestedSlot refer to the present phase. requestedSlot is platform.NoSlot before its first request.
+	// requestedSlot is platform.NoSlot before the first request with the timestamp of the read.
 	requestedSlot int
-	isAnswered    bool
-	values        [][]byte
+	// reply is nil until the group has answered that request.
+	reply *peerpb.ReadReply
 }
 
-// NewCoordinator returns a Coordinator. getOwner returns the group that owns an address.
-func NewCoordinator(loop platform.Loop, peers Peers, getOwner func(address []byte) int) *Coordinator {
-	return &Coordinator{loop: loop, peers: peers, getOwner: getOwner, attempts: map[uint64]*pendingRead{}}
+// NewCoordinator returns a Coordinator. getTime is ServerConfig.GetTime, and getOwner returns the group that owns an address.
+func NewCoordinator(loop platform.Loop, peers Peers, getTime func() int64, getOwner func(address []byte) int) *Coordinator {
+	return &Coordinator{loop: loop, peers: peers, getTime: getTime, getOwner: getOwner, attempts: map[uint64]*pendingRead{}}
 }
 
 // Read returns one snapshot of addresses in any groups.
@@ -126,7 +129,7 @@ func (c *Coordinator) assignParts(pending *pendingRead) {
 		group := c.getOwner(address)
 		part := pending.findPart(group)
 		if part == nil {
-			pending.parts = append(pending.parts, readPart{group: group})
+			pending.parts = append(pending.parts, readPart{group: group, requestedSlot: platform.NoSlot})
 			part = &pending.parts[len(pending.parts)-1]
 		}
 		part.positions, part.addresses = append(part.positions, position), append(part.addresses, address)
@@ -144,10 +147,13 @@ func (r *pendingRead) findPart(group int) *readPart {
 
 func (c *Coordinator) startAttempt(pending *pendingRead) {
 	id := c.loop.Random().Uint64()
-	pending.id, pending.isCompleting, pending.timestamp = id, false, 0
+	pending.id, pending.isRepeated, pending.timestamp = id, false, 0
+	if len(pending.parts) > 1 {
+		pending.timestamp = c.getTime() + timestampLead.Microseconds()
+	}
 	c.attempts[id] = pending
 	c.superviseAttempt(id, readAttemptTimeout)
-	c.beginPhase(pending)
+	c.sendRequests(pending)
 }
 
 // superviseAttempt repeats the unanswered requests of an attempt, and fails it after remainingTime. A leader
@@ -159,14 +165,14 @@ func (c *Coordinator) superviseAttempt(id uint64, remainingTime time.Duration) {
 			return
 		}
 		for _, part := range pending.parts {
-			if !part.isAnswered && (remainingTime <= readResendInterval || c.isCutOff()) {
+			if part.reply == nil && (remainingTime <= readResendInterval || c.isCutOff()) {
 				c.handleUnreachableLeader(pending, part.group)
 				return
-			} else if !part.isAnswered && !(c.countDelayedRead(pending) && c.moveToDelayedBudget(pending)) {
-				c.abandonSessions(pending)
+			} else if part.reply == nil && !(c.countDelayedRead(pending) && c.moveToDelayedBudget(pending)) {
+				c.closeSessions(pending)
 				c.retryRead(pending, part.group, "it has not answered in time")
 				return
-			} else if !part.isAnswered {
+			} else if part.reply == nil {
 				c.peers.ProbeGroup(part.group)
 			}
 		}
@@ -177,24 +183,17 @@ func (c *Coordinator) superviseAttempt(id uint64, remainingTime time.Duration) {
 
 func (c *Coordinator) isCutOff() bool { return c.IsCutOff != nil && c.IsCutOff() }
 
-func (c *Coordinator) beginPhase(pending *pendingRead) {
-	for i := range pending.parts {
-		pending.parts[i].isAnswered, pending.parts[i].requestedSlot = false, platform.NoSlot
-	}
-	c.sendRequests(pending)
-}
-
 func (c *Coordinator) sendRequests(pending *pendingRead) {
 	for index := range pending.parts {
 		part := &pending.parts[index]
 		leaderSlot := c.peers.GetLeaderSlot(part.group)
 		isUnderWay := leaderSlot != platform.NoSlot && leaderSlot == part.requestedSlot && c.peers.RepeatsLostFrames(part.group)
-		if part.isAnswered || isUnderWay {
+		if part.reply != nil || isUnderWay {
 			continue
 		}
 		part.requestedSlot = leaderSlot
 		message := &peerpb.ReadRequest{Id: pending.id, Timestamp: pending.timestamp}
-		if !pending.isCompleting {
+		if !pending.isRepeated {
 			message.Addresses, message.IsOnlyGroup = part.addresses, len(pending.parts) == 1
 		}
 		if !c.peers.SendToLeader(part.group, &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{message}}) {
@@ -208,22 +207,22 @@ func (c *Coordinator) sendRequests(pending *pendingRead) {
 func (c *Coordinator) endAttempt(pending *pendingRead) {
 	delete(c.attempts, pending.id)
 	for index := range pending.parts {
-		pending.parts[index].values = nil
+		pending.parts[index].reply = nil
 	}
 	c.releaseBytes(pending.budget, pending.maxBytes)
 }
 
-// abandonSessions ends the present attempt, also at the leaders.
-func (c *Coordinator) abandonSessions(pending *pendingRead) {
+// closeSessions ends the present attempt, also at the leaders.
+func (c *Coordinator) closeSessions(pending *pendingRead) {
 	c.endAttempt(pending)
-	frame := &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{{Id: pending.id, Timestamp: abandonedTimestamp}}}
+	frame := &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{{Id: pending.id, Timestamp: closingTimestamp}}}
 	for _, part := range pending.parts {
 		c.peers.SendToLeader(part.group, frame)
 	}
 }
 
 func (c *Coordinator) handleUnreachableLeader(pending *pendingRead, group int) {
-	c.abandonSessions(pending)
+	c.closeSessions(pending)
 	c.peers.ProbeGroup(group)
 	c.retryRead(pending, group, ErrNoLeader.Error())
 }
@@ -253,49 +252,59 @@ func (c *Coordinator) ReceiveReply(group int, reply *peerpb.ReadReply) {
 	}
 	part := pending.findPart(group)
 	switch {
-	case part == nil:
+	case part == nil || part.reply != nil:
+		// A reply stays valid if its session fails afterwards.
 	case reply.IsDataLoss:
-		c.abandonSessions(pending)
+		c.closeSessions(pending)
 		pending.done(nil, request.NewError(request.DataLoss, "%s", reply.Failure))
 	case reply.IsFinal:
-		c.abandonSessions(pending)
+		c.closeSessions(pending)
 		pending.done(nil, request.NewError(request.InvalidArgument, "keys: %s", reply.Failure))
 	case reply.Failure == overloadFailure: // A retry would add to the load.
-		c.abandonSessions(pending)
+		c.closeSessions(pending)
 		pending.done(nil, request.NewError(request.Overloaded, "group %d is overloaded: %s", group, reply.Failure))
 	case reply.Failure == ErrNoLeader.Error():
 		c.handleUnreachableLeader(pending, group)
-	case reply.Failure == sessionExpiryFailure && part.isAnswered:
-		// The session has waited for another group, whose failure or timeout follows, or it has already returned its
-		// values and the reply is for a repeated request.
 	case reply.Failure != "":
-		c.abandonSessions(pending)
+		c.closeSessions(pending)
 		c.retryRead(pending, group, reply.Failure)
-	case !pending.isCompleting && len(reply.Values) == 0:
-		part.isAnswered, pending.timestamp = true, max(pending.timestamp, reply.Clock)
-		if pending.isAnswered() {
-			pending.isCompleting = true
-			c.beginPhase(pending)
-		}
-	case (pending.isCompleting || len(pending.parts) == 1) && len(reply.Values) == len(part.addresses):
-		part.isAnswered, part.values, pending.timestamp = true, reply.Values, reply.Clock
-		if pending.isAnswered() {
-			snapshot := pending.buildSnapshot()
-			c.endAttempt(pending)
-			pending.done(snapshot, nil)
+	case len(reply.Values) == len(part.addresses) && (!pending.isRepeated || reply.Timestamp >= pending.timestamp):
+		part.reply = reply
+		if !slices.ContainsFunc(pending.parts, func(part readPart) bool { return part.reply == nil }) {
+			c.finishOrRepeatRead(pending)
 		}
 	}
 }
 
-func (r *pendingRead) isAnswered() bool {
-	return !slices.ContainsFunc(r.parts, func(part readPart) bool { return !part.isAnswered })
+// finishOrRepeatRead is called when each part has a reply.
+func (c *Coordinator) finishOrRepeatRead(pending *pendingRead) {
+	pending.timestamp = slices.MaxFunc(pending.parts, func(a, b readPart) int {
+		return cmp.Compare(a.reply.Timestamp, b.reply.Timestamp)
+	}).reply.Timestamp
+	pending.isRepeated = false
+	for index := range pending.parts {
+		if part := &pending.parts[index]; part.reply.Timestamp < pending.timestamp {
+			part.reply, part.requestedSlot, pending.isRepeated = nil, platform.NoSlot, true
+		}
+	}
+	if pending.isRepeated {
+		c.sendRequests(pending)
+		return
+	}
+	snapshot := pending.buildSnapshot()
+	if len(pending.parts) > 1 {
+		c.closeSessions(pending)
+	} else {
+		c.endAttempt(pending)
+	}
+	pending.done(snapshot, nil)
 }
 
 func (r *pendingRead) buildSnapshot() *Snapshot {
 	snapshot := &Snapshot{Timestamp: r.timestamp, Values: make([]Value, len(r.addresses))}
 	for _, part := range r.parts {
 		for i, position := range part.positions {
-			snapshot.Values[position] = Value{Group: part.group, Stored: part.values[i]}
+			snapshot.Values[position] = Value{Group: part.group, Stored: part.reply.Values[i]}
 		}
 	}
 	return snapshot

@@ -29,14 +29,14 @@ var errMovingShards = errors.New("shards are moving; wait for the end of the res
 var exportPageLimits = datastore.PageLimits{ShardCount: 256, ItemCount: 8192, ByteCount: 2 << 20}
 
 // valueExport is a snapshot read of all addresses with one prefix. A readSession gives it the timestamp and the
-// waits for prepared transactions. Its sample is copy-on-write: the data store has the sampled value of an address
+// waits for the commits of other groups. Its sample is copy-on-write: the data store has the sampled value of an address
 // unless changed has the address. The changes at or below the timestamp are added to changed when the session
 // completes.
 type valueExport struct {
 	server *Server
 	id     uint64
 	prefix []byte
-	// session is nil once it has completed or failed. timestamp is the sampled clock, and later the export's timestamp.
+	// session is nil once it has completed or failed. timestamp is that of its last reply, or zero.
 	session    *readSession
 	timestamp  int64
 	failure    string
@@ -92,7 +92,8 @@ func answerExport[T any](s *Server, answer T, err *request.Error, done func(T, *
 	})
 }
 
-// OpenExport samples the values whose addresses begin with prefix, and returns the clock. It may be repeated.
+// OpenExport samples the values whose addresses begin with prefix, and returns the lowest timestamp that the export may
+// have. It may be repeated.
 func (s *Server) OpenExport(id uint64, prefix []byte, done func(clock int64, err *request.Error)) {
 	e := s.useExport(id)
 	if e == nil && (len(s.exports) >= maxConcurrentExports || s.sessions[id] != nil) {
@@ -110,7 +111,7 @@ func (s *Server) OpenExport(id uint64, prefix []byte, done func(clock int64, err
 		s.exports = append(s.exports, e)
 		s.openSession(e.session)
 	}
-	e.waitUntil(func() bool { return e.scan != nil }, func(err *request.Error) {
+	e.waitUntil(func() bool { return e.timestamp != 0 }, func(err *request.Error) {
 		answerExport(s, e.timestamp, err, done)
 	})
 }
@@ -134,8 +135,9 @@ func (s *Server) ReadExport(id uint64, timestamp int64, first datastore.ScanPosi
 			timestamp, maxTimestampLead, s.config.Self.Group))
 		return
 	}
-	if e.session != nil && e.session.phase == readSampled {
-		s.beginCompletion(e.session, timestamp)
+	if e.session != nil && e.timestamp != 0 && !e.session.closesAtReply {
+		e.session.closesAtReply = true
+		s.requestReply(e.session, timestamp)
 	}
 	e.waitUntil(func() bool { return e.session == nil }, func(err *request.Error) {
 		for ; err == nil && e.firstShard < min(first.Shard, keyspace.ShardCount); e.firstShard += e.stride {
@@ -191,16 +193,16 @@ func (e *valueExport) failExport(failure string) {
 	}
 }
 
-// handleReply follows the session, which replies when it has sampled, completed or failed.
+// handleReply follows the session, which replies to OpenExport, to the first ReadExport, and when it fails.
 func (e *valueExport) handleReply(reply *peerpb.ReadReply) {
 	switch {
 	case reply.Failure != "":
 		e.session, e.failure, e.isDataLoss, e.changes = nil, reply.Failure, reply.IsDataLoss, nil
 		clear(e.changed[:])
-	case e.session.phase == readSampled:
-		e.timestamp, e.scan = reply.Clock, e.server.config.Data.BeginScan(e.prefix)
+	case !e.session.closesAtReply:
+		e.timestamp = reply.Timestamp
 	default:
-		e.timestamp = e.session.timestamp
+		e.timestamp = reply.Timestamp
 		slices.SortStableFunc(e.changes, func(a, b engine.Change) int { return a.Compare(&b) })
 		for _, change := range e.changes {
 			e.changeCount, e.changeBytes = e.changeCount-1, e.changeBytes-len(change.Value)

@@ -41,7 +41,7 @@ func (q *samplingQueue) sampleSessions() {
 			q.loop.After(delay, q.sampleSessions)
 			return
 		}
-		if session := q.sessions.Peek(); session.phase != readClosed {
+		if session := q.sessions.Peek(); !session.isClosed {
 			q.sample(session)
 		}
 		q.sessions.Pop()

@@ -80,6 +80,9 @@ type Frame struct {
 	// Between the coordinator of a read and leaders.
 	ReadRequests []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
 	ReadReplies  []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
+	// Between the owner of a key that is read and the homes that may commit on it.
+	CommitQueries []*CommitQuery  `protobuf:"bytes,150,rep,name=commit_queries,json=commitQueries,proto3" json:"commit_queries,omitempty"`
+	CommitAnswers []*CommitAnswer `protobuf:"bytes,151,rep,name=commit_answers,json=commitAnswers,proto3" json:"commit_answers,omitempty"`
 	// Between a leader that searches for deadlocks and all leaders.
 	DeadlockQueries []*DeadlockQuery `protobuf:"bytes,135,rep,name=deadlock_queries,json=deadlockQueries,proto3" json:"deadlock_queries,omitempty"`
 	DeadlockReplies []*DeadlockReply `protobuf:"bytes,136,rep,name=deadlock_replies,json=deadlockReplies,proto3" json:"deadlock_replies,omitempty"`
@@ -332,6 +335,20 @@ func (x *Frame) GetReadRequests() []*ReadRequest {
 func (x *Frame) GetReadReplies() []*ReadReply {
 	if x != nil {
 		return x.ReadReplies
+	}
+	return nil
+}
+
+func (x *Frame) GetCommitQueries() []*CommitQuery {
+	if x != nil {
+		return x.CommitQueries
+	}
+	return nil
+}
+
+func (x *Frame) GetCommitAnswers() []*CommitAnswer {
+	if x != nil {
+		return x.CommitAnswers
 	}
 	return nil
 }
@@ -1268,13 +1285,15 @@ func (x *Mismatch) GetDescription() string {
 	return ""
 }
 
-// ReadRequest opens a read session if addresses is set, and completes it at timestamp otherwise.
+// ReadRequest opens a read session if addresses is set. Otherwise it asks the session for the values at a higher timestamp, or
+// closes it if timestamp is -1.
 type ReadRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Addresses [][]byte               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Timestamp int64                  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// Set on an opening request if no other group takes part. The server then completes the read at its own clock.
+	// The server may lower that of an opening request, and raise any.
+	Timestamp int64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Set on an opening request if no other group takes part. The server then chooses the timestamp, and closes the session itself.
 	IsOnlyGroup   bool `protobuf:"varint,4,opt,name=is_only_group,json=isOnlyGroup,proto3" json:"is_only_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1338,11 +1357,11 @@ func (x *ReadRequest) GetIsOnlyGroup() bool {
 	return false
 }
 
-// ReadReply carries the clock for an opened session, the values of a completed one, or a failure.
+// ReadReply carries the values at timestamp, or a failure.
 type ReadReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Clock int64                  `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Timestamp int64                  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// One stored value per address.
 	Values  [][]byte `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
 	Failure string   `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -1391,9 +1410,9 @@ func (x *ReadReply) GetId() uint64 {
 	return 0
 }
 
-func (x *ReadReply) GetClock() int64 {
+func (x *ReadReply) GetTimestamp() int64 {
 	if x != nil {
-		return x.Clock
+		return x.Timestamp
 	}
 	return 0
 }
@@ -1426,6 +1445,156 @@ func (x *ReadReply) GetIsDataLoss() bool {
 	return false
 }
 
+// CommitQuery asks a home for its commits at or below timestamp on the keys of the sender's group.
+type CommitQuery struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Timestamp int64                  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The last chunk from the home that the sender's log has.
+	ReceivedSequence uint64 `protobuf:"varint,3,opt,name=received_sequence,json=receivedSequence,proto3" json:"received_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CommitQuery) Reset() {
+	*x = CommitQuery{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitQuery) ProtoMessage() {}
+
+func (x *CommitQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitQuery.ProtoReflect.Descriptor instead.
+func (*CommitQuery) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CommitQuery) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CommitQuery) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *CommitQuery) GetReceivedSequence() uint64 {
+	if x != nil {
+		return x.ReceivedSequence
+	}
+	return 0
+}
+
+// CommitAnswer states that each commit of the home at or below clock is in a chunk up to last_sequence.
+type CommitAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// At least the timestamp of the query.
+	Clock        int64  `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	LastSequence uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// The contents of the last chunks up to last_sequence. They omit those that are received, acknowledged or too large.
+	Chunks [][]byte `protobuf:"bytes,4,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// clock and last_sequence after the entries that had committed when the query arrived.
+	ArrivalClock    int64  `protobuf:"varint,5,opt,name=arrival_clock,json=arrivalClock,proto3" json:"arrival_clock,omitempty"`
+	ArrivalSequence uint64 `protobuf:"varint,6,opt,name=arrival_sequence,json=arrivalSequence,proto3" json:"arrival_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CommitAnswer) Reset() {
+	*x = CommitAnswer{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitAnswer) ProtoMessage() {}
+
+func (x *CommitAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitAnswer.ProtoReflect.Descriptor instead.
+func (*CommitAnswer) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CommitAnswer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CommitAnswer) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *CommitAnswer) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *CommitAnswer) GetChunks() [][]byte {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *CommitAnswer) GetArrivalClock() int64 {
+	if x != nil {
+		return x.ArrivalClock
+	}
+	return 0
+}
+
+func (x *CommitAnswer) GetArrivalSequence() uint64 {
+	if x != nil {
+		return x.ArrivalSequence
+	}
+	return 0
+}
+
 // AttemptReference identifies a claimed attempt of a fetch by the fields of its FetchState.
 type AttemptReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1439,7 +1608,7 @@ type AttemptReference struct {
 
 func (x *AttemptReference) Reset() {
 	*x = AttemptReference{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1620,7 @@ func (x *AttemptReference) String() string {
 func (*AttemptReference) ProtoMessage() {}
 
 func (x *AttemptReference) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1633,7 @@ func (x *AttemptReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptReference.ProtoReflect.Descriptor instead.
 func (*AttemptReference) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AttemptReference) GetTransaction() uint64 {
@@ -1505,7 +1674,7 @@ type AttemptCounts struct {
 
 func (x *AttemptCounts) Reset() {
 	*x = AttemptCounts{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1686,7 @@ func (x *AttemptCounts) String() string {
 func (*AttemptCounts) ProtoMessage() {}
 
 func (x *AttemptCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1699,7 @@ func (x *AttemptCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptCounts.ProtoReflect.Descriptor instead.
 func (*AttemptCounts) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AttemptCounts) GetEndpoints() []*AttemptCounts_Endpoint {
@@ -1561,7 +1730,7 @@ type AttemptReport struct {
 
 func (x *AttemptReport) Reset() {
 	*x = AttemptReport{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[14]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1742,7 @@ func (x *AttemptReport) String() string {
 func (*AttemptReport) ProtoMessage() {}
 
 func (x *AttemptReport) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[14]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1755,7 @@ func (x *AttemptReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptReport.ProtoReflect.Descriptor instead.
 func (*AttemptReport) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AttemptReport) GetAttempt() *AttemptReference {
@@ -1669,7 +1838,7 @@ type AttemptCounts_Endpoint struct {
 
 func (x *AttemptCounts_Endpoint) Reset() {
 	*x = AttemptCounts_Endpoint{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[15]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1850,7 @@ func (x *AttemptCounts_Endpoint) String() string {
 func (*AttemptCounts_Endpoint) ProtoMessage() {}
 
 func (x *AttemptCounts_Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[15]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1863,7 @@ func (x *AttemptCounts_Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptCounts_Endpoint.ProtoReflect.Descriptor instead.
 func (*AttemptCounts_Endpoint) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{13, 0}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *AttemptCounts_Endpoint) GetName() string {
@@ -1715,7 +1884,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/capacity.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xd7\x0f\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/capacity.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xe4\x10\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1752,7 +1921,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x10capacity_queries\x18\\ \x03(\v2\x1e.reprise.peer.v1.CapacityQueryR\x0fcapacityQueries\x12I\n" +
 	"\x10capacity_replies\x18] \x03(\v2\x1e.reprise.peer.v1.CapacityReplyR\x0fcapacityReplies\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
-	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadReplies\x12J\n" +
+	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadReplies\x12D\n" +
+	"\x0ecommit_queries\x18\x96\x01 \x03(\v2\x1c.reprise.peer.v1.CommitQueryR\rcommitQueries\x12E\n" +
+	"\x0ecommit_answers\x18\x97\x01 \x03(\v2\x1d.reprise.peer.v1.CommitAnswerR\rcommitAnswers\x12J\n" +
 	"\x10deadlock_queries\x18\x87\x01 \x03(\v2\x1e.reprise.peer.v1.DeadlockQueryR\x0fdeadlockQueries\x12J\n" +
 	"\x10deadlock_replies\x18\x88\x01 \x03(\v2\x1e.reprise.peer.v1.DeadlockReplyR\x0fdeadlockReplies\x12/\n" +
 	"\x06packet\x185 \x01(\v2\x17.reprise.peer.v1.PacketR\x06packetB\x0e\n" +
@@ -1858,15 +2029,26 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\fR\taddresses\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12\"\n" +
-	"\ris_only_group\x18\x04 \x01(\bR\visOnlyGroup\"\xa0\x01\n" +
+	"\ris_only_group\x18\x04 \x01(\bR\visOnlyGroup\"\xa8\x01\n" +
 	"\tReadReply\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x16\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
 	"\bis_final\x18\x05 \x01(\bR\aisFinal\x12 \n" +
 	"\fis_data_loss\x18\x06 \x01(\bR\n" +
-	"isDataLoss\"\x8f\x01\n" +
+	"isDataLoss\"h\n" +
+	"\vCommitQuery\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12+\n" +
+	"\x11received_sequence\x18\x03 \x01(\x04R\x10receivedSequence\"\xc1\x01\n" +
+	"\fCommitAnswer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
+	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x16\n" +
+	"\x06chunks\x18\x04 \x03(\fR\x06chunks\x12#\n" +
+	"\rarrival_clock\x18\x05 \x01(\x03R\farrivalClock\x12)\n" +
+	"\x10arrival_sequence\x18\x06 \x01(\x04R\x0farrivalSequence\"\x8f\x01\n" +
 	"\x10AttemptReference\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12\x1a\n" +
@@ -1907,7 +2089,7 @@ func file_reprise_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_reprise_peer_v1_peer_proto_rawDescData
 }
 
-var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Frame)(nil),                  // 0: reprise.peer.v1.Frame
 	(*Packet)(nil),                 // 1: reprise.peer.v1.Packet
@@ -1921,19 +2103,21 @@ var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Mismatch)(nil),               // 9: reprise.peer.v1.Mismatch
 	(*ReadRequest)(nil),            // 10: reprise.peer.v1.ReadRequest
 	(*ReadReply)(nil),              // 11: reprise.peer.v1.ReadReply
-	(*AttemptReference)(nil),       // 12: reprise.peer.v1.AttemptReference
-	(*AttemptCounts)(nil),          // 13: reprise.peer.v1.AttemptCounts
-	(*AttemptReport)(nil),          // 14: reprise.peer.v1.AttemptReport
-	(*AttemptCounts_Endpoint)(nil), // 15: reprise.peer.v1.AttemptCounts.Endpoint
-	(*enginepb.Chunk)(nil),         // 16: reprise.engine.v1.Chunk
-	(*archivepb.Point)(nil),        // 17: reprise.archive.v1.Point
-	(*Capacity)(nil),               // 18: reprise.peer.v1.Capacity
-	(*CapacityQuery)(nil),          // 19: reprise.peer.v1.CapacityQuery
-	(*CapacityReply)(nil),          // 20: reprise.peer.v1.CapacityReply
-	(*DeadlockQuery)(nil),          // 21: reprise.peer.v1.DeadlockQuery
-	(*DeadlockReply)(nil),          // 22: reprise.peer.v1.DeadlockReply
-	(*enginepb.Configuration)(nil), // 23: reprise.engine.v1.Configuration
-	(*DiskSpace)(nil),              // 24: reprise.peer.v1.DiskSpace
+	(*CommitQuery)(nil),            // 12: reprise.peer.v1.CommitQuery
+	(*CommitAnswer)(nil),           // 13: reprise.peer.v1.CommitAnswer
+	(*AttemptReference)(nil),       // 14: reprise.peer.v1.AttemptReference
+	(*AttemptCounts)(nil),          // 15: reprise.peer.v1.AttemptCounts
+	(*AttemptReport)(nil),          // 16: reprise.peer.v1.AttemptReport
+	(*AttemptCounts_Endpoint)(nil), // 17: reprise.peer.v1.AttemptCounts.Endpoint
+	(*enginepb.Chunk)(nil),         // 18: reprise.engine.v1.Chunk
+	(*archivepb.Point)(nil),        // 19: reprise.archive.v1.Point
+	(*Capacity)(nil),               // 20: reprise.peer.v1.Capacity
+	(*CapacityQuery)(nil),          // 21: reprise.peer.v1.CapacityQuery
+	(*CapacityReply)(nil),          // 22: reprise.peer.v1.CapacityReply
+	(*DeadlockQuery)(nil),          // 23: reprise.peer.v1.DeadlockQuery
+	(*DeadlockReply)(nil),          // 24: reprise.peer.v1.DeadlockReply
+	(*enginepb.Configuration)(nil), // 25: reprise.engine.v1.Configuration
+	(*DiskSpace)(nil),              // 26: reprise.peer.v1.DiskSpace
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
@@ -1943,30 +2127,32 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	6,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
 	7,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
 	8,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
-	12, // 7: reprise.peer.v1.Frame.attempt_queries:type_name -> reprise.peer.v1.AttemptReference
-	14, // 8: reprise.peer.v1.Frame.attempt_reports:type_name -> reprise.peer.v1.AttemptReport
-	13, // 9: reprise.peer.v1.Frame.attempt_counts:type_name -> reprise.peer.v1.AttemptCounts
-	16, // 10: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	17, // 11: reprise.peer.v1.Frame.archive_points:type_name -> reprise.archive.v1.Point
-	18, // 12: reprise.peer.v1.Frame.capacity:type_name -> reprise.peer.v1.Capacity
-	19, // 13: reprise.peer.v1.Frame.capacity_queries:type_name -> reprise.peer.v1.CapacityQuery
-	20, // 14: reprise.peer.v1.Frame.capacity_replies:type_name -> reprise.peer.v1.CapacityReply
+	14, // 7: reprise.peer.v1.Frame.attempt_queries:type_name -> reprise.peer.v1.AttemptReference
+	16, // 8: reprise.peer.v1.Frame.attempt_reports:type_name -> reprise.peer.v1.AttemptReport
+	15, // 9: reprise.peer.v1.Frame.attempt_counts:type_name -> reprise.peer.v1.AttemptCounts
+	18, // 10: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
+	19, // 11: reprise.peer.v1.Frame.archive_points:type_name -> reprise.archive.v1.Point
+	20, // 12: reprise.peer.v1.Frame.capacity:type_name -> reprise.peer.v1.Capacity
+	21, // 13: reprise.peer.v1.Frame.capacity_queries:type_name -> reprise.peer.v1.CapacityQuery
+	22, // 14: reprise.peer.v1.Frame.capacity_replies:type_name -> reprise.peer.v1.CapacityReply
 	10, // 15: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
 	11, // 16: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	21, // 17: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
-	22, // 18: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
-	1,  // 19: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	3,  // 20: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	23, // 21: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	24, // 22: reprise.peer.v1.Status.disk_space:type_name -> reprise.peer.v1.DiskSpace
-	9,  // 23: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	15, // 24: reprise.peer.v1.AttemptCounts.endpoints:type_name -> reprise.peer.v1.AttemptCounts.Endpoint
-	12, // 25: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	12, // 17: reprise.peer.v1.Frame.commit_queries:type_name -> reprise.peer.v1.CommitQuery
+	13, // 18: reprise.peer.v1.Frame.commit_answers:type_name -> reprise.peer.v1.CommitAnswer
+	23, // 19: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
+	24, // 20: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
+	1,  // 21: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
+	3,  // 22: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	25, // 23: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	26, // 24: reprise.peer.v1.Status.disk_space:type_name -> reprise.peer.v1.DiskSpace
+	9,  // 25: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	17, // 26: reprise.peer.v1.AttemptCounts.endpoints:type_name -> reprise.peer.v1.AttemptCounts.Endpoint
+	14, // 27: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -1984,7 +2170,7 @@ func file_reprise_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_peer_v1_peer_proto_rawDesc), len(file_reprise_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

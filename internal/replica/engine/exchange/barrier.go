@@ -10,7 +10,7 @@ import (
 // everything that this group has sent before. A transaction of that group that is still prepared then was undecided when
 // the barrier was sent, and commits above its clock. Each stream has at most one unanswered barrier.
 //
-// A reported commit may not have arrived yet. Reads, lock timeouts and overflows that it would change therefore wait for a
+// A reported commit may not have arrived yet. Reservations, the reads of programs, lock timeouts and overflows that it would change therefore wait for a
 // barrier to its home. They never wait for the decision itself, which may depend on further groups or on the waiter.
 const (
 	BarrierTransaction = 0

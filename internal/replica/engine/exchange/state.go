@@ -6,7 +6,7 @@
 //   - A chunk fits a log entry, whatever the size of a message.
 //   - A message within a group is delivered at the end of its command, never during a call into a role.
 //   - The answer to a barrier follows everything that its group has sent before.
-//   - A chunk's clock is below the timestamp of every COMMIT that follows it in its stream; see GetCommitWatermark.
+//   - A chunk's clock is below the timestamp of every COMMIT that follows it in its stream.
 package exchange
 
 import (

@@ -38,3 +38,14 @@ func (q *Queue) TakeContinuation(turn Turn) Continuation {
 	q.payloads.Delete(turn.Subject)
 	return Continuation{turn.Kind, address, uint32(turn.Argument), turn.position}
 }
+
+// ContainsContinuation reports whether a continuation of kind and group is queued whose Address satisfies matches.
+func (q *Queue) ContainsContinuation(kind Kind, group int, matches func(address []byte) bool) bool {
+	key := Task{Kind: kind, Argument: uint64(group)}.getKindAndArgument()
+	for row, exists := q.byTask.SeekKey(key, 0); exists; row, exists = q.byTask.SeekKey(key, row.subject+1) {
+		if address, _ := q.payloads.Get(row.subject); matches(address) {
+			return true
+		}
+	}
+	return false
+}
