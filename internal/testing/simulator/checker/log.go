@@ -25,6 +25,8 @@ const (
 	// Within a term, an entry's elapsed time may omit 1/maxDriftDivisor of the true interval, and roundingMicroseconds.
 	maxDriftDivisor      = 10_000
 	roundingMicroseconds = 2
+	// seedFragmentBytes of an entry's random seed identify the entry.
+	seedFragmentBytes = 8
 )
 
 // groupLog is the committed log of one group, and the state that results from it.
@@ -198,18 +200,23 @@ func (c *Checker) ObserveSnapshot(node platform.NodeID, stateHash uint64) {
 	}
 }
 
-// checkMajoritySync finds an entry in the log files by its random seed. The framing of the log can split
-// one half of the seed, but not both. A log is written in order, so the bytes before the entry, and a tail
-// without it, hold no entry that commits later.
-func (g *groupLog) checkMajoritySync(node platform.NodeID, entry *enginepb.Entry) {
-	seed, copyCount := entry.RandomSeed, 0
-	for slot, tail := range g.syncedTails {
-		position := len(tail)
-		for _, half := range [...][]byte{seed[:len(seed)/2], seed[len(seed)/2:]} {
-			if found := bytes.Index(tail[:position], half); found >= 0 {
-				position = found
-			}
+// findSeed returns the position in tail of the first intact seedFragmentBytes of seed, or len(tail). The framing and the
+// compression of the log can each split the seed at any byte.
+func findSeed(tail, seed []byte) (position int) {
+	for ; len(seed) >= seedFragmentBytes; seed = seed[1:] {
+		if position = bytes.Index(tail, seed[:seedFragmentBytes]); position >= 0 {
+			return position
 		}
+	}
+	return len(tail)
+}
+
+// checkMajoritySync finds an entry in the log files by its random seed. A log is written in order, so the bytes before
+// the entry, and a tail without it, hold no entry that commits later.
+func (g *groupLog) checkMajoritySync(node platform.NodeID, entry *enginepb.Entry) {
+	copyCount := 0
+	for slot, tail := range g.syncedTails {
+		position := findSeed(tail, entry.RandomSeed)
 		if position < len(tail) {
 			copyCount++
 		}
