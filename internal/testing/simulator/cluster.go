@@ -45,6 +45,8 @@ type Options struct {
 	HasProtocol1Programs bool
 	// HasArchive gives the cluster an Archive from its start.
 	HasArchive bool
+	// OmitsFinish ends the run with its scenario, which may then leave work unfinished.
+	OmitsFinish bool
 	// LogOutput, unless nil, receives the logs of all replicas and the simulator's own.
 	LogOutput io.Writer
 }
@@ -117,7 +119,9 @@ func Run(options Options, scenario func(*Cluster)) (result Result) {
 	c.Deploy(1)
 	c.waitUntilIdle()
 	scenario(c)
-	c.Finish()
+	if !options.OmitsFinish {
+		c.Finish()
+	}
 	return result
 }
 

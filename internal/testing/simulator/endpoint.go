@@ -49,9 +49,13 @@ type FetchFaults struct {
 	SurplusHTTPStatus int
 	// ConnectDelay and ReplyDelay are added to the delay of every connection and every reply.
 	ConnectDelay, ReplyDelay time.Duration
+	// FixedLatency, unless zero, replaces the random time from a request to its reply.
+	FixedLatency time.Duration
 	// The remaining fields are settings of every endpoint. No attempt ends by Timeout.
 	KeyRetention, Timeout time.Duration
 	MaxRequestsPerSecond  float64
+	// AddedConcurrency is the number of further slots per group.
+	AddedConcurrency int
 }
 
 // endpoints have few slots per group, so that requests queue.
@@ -79,7 +83,7 @@ func (f fetcher) GetEndpoint(name string) (platform.Endpoint, bool) {
 	endpoint, isConfigured := endpoints[name]
 	endpoint.PublicKeys = strconv.Itoa(int(f.node.cluster.World.Now() / keyChangeInterval))
 	endpoint.KeyRetention, endpoint.Timeout = f.node.cluster.FetchFaults.KeyRetention, f.node.cluster.FetchFaults.Timeout
-	endpoint.MaxConcurrency *= f.node.cluster.options.GroupCount
+	endpoint.MaxConcurrency = (endpoint.MaxConcurrency + f.node.cluster.FetchFaults.AddedConcurrency) * f.node.cluster.options.GroupCount
 	endpoint.MaxRequestsPerSecond = f.node.cluster.FetchFaults.MaxRequestsPerSecond
 	for _, declared := range (*f.configuration).GetEndpoints() {
 		if declared.Name == name && !f.node.secrets.fingerprints[name].IsAcceptedBy(declared) {
@@ -120,11 +124,15 @@ func (f fetcher) writeRequest(request platform.FetchRequest, done func(platform.
 	c := f.node.cluster
 	c.Archive.checkRequestWrite(f.node.ID.Group, request.IdempotencyKey)
 	c.Checker.ObserveRequestWrite(f.node.ID, request, endpoints[request.Endpoint].Idempotent)
-	c.World.After(c.drawDuration(100*time.Microsecond, 2*time.Millisecond), func() {
+	requestDelay := c.drawDuration(100*time.Microsecond, 2*time.Millisecond)
+	c.World.After(requestDelay, func() {
 		result := f.serveRequest(request)
 		delay := c.drawDuration(100*time.Microsecond, 20*time.Millisecond)
 		if c.drawChance(c.FetchFaults.SlowProbability) {
 			delay = c.drawDuration(0, time.Second)
+		}
+		if c.FetchFaults.FixedLatency != 0 {
+			delay = max(0, c.FetchFaults.FixedLatency-requestDelay)
 		}
 		f.loop.After(delay+c.FetchFaults.ReplyDelay, func() {
 			done(result)
