@@ -146,7 +146,7 @@ func (r *Replica) acceptHeader(from platform.NodeID, frame *peerpb.Frame) (isAcc
 		r.updateLeadership()
 	}
 	leaderChanged = r.peers.LearnLeader(from, frame)
-	if frame.Probe || (!r.IsLeading() && len(frame.Chunks) > 0) {
+	if frame.Probe || (!r.IsLeading() && len(frame.Chunks)+len(frame.IntentRequests) > 0) {
 		r.peers.Send(from, r.lostState.newProbeReply(from.Group, !r.isStopped && !r.divergence.isDiverged))
 	}
 	r.lostState.observeFrame(from, frame)

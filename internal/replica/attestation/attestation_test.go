@@ -95,7 +95,7 @@ func newFixture(results replayResults) *fixture {
 		Transaction: stateview.Transaction{Completion: []byte("logged")}, Endpoint: "quotes", Body: []byte("logged"),
 	}
 	f.collector = NewCollector(CollectorConfig{
-		AddRow:             func(uint64, int) {},
+		ProposeDecision:    func(decision *enginepb.Decision, _ int) { f.entry.Decisions = append(f.entry.Decisions, decision) },
 		AttestationTimeout: testTimeout, Loop: fakePlatform{now: &f.now}, State: &f.state.Summary,
 		RequestReplay:            func(number uint64, _ int) { f.entry.ReplayRequests = append(f.entry.ReplayRequests, number) },
 		Logger:                   slog.New(slog.DiscardHandler),

@@ -47,8 +47,8 @@ type CollectorConfig struct {
 	DescribeMember func(slot int) Member
 	// ReserveEntry returns the next log entry, to which the caller adds one command of about byteCount bytes.
 	ReserveEntry func(byteCount int) *enginepb.Entry
-	// AddRow takes the transaction of the last command, and the size of its row.
-	AddRow func(transaction uint64, rowBytes int)
+	// ProposeDecision queues the decision on a finished transaction for the log, possibly later. It takes the size of its row.
+	ProposeDecision func(decision *enginepb.Decision, rowBytes int)
 	// ReserveEntryWithCallback also calls done once that entry is applied, or the term has ended.
 	ReserveEntryWithCallback func(done func(isApplied bool)) *enginepb.Entry
 }
@@ -317,9 +317,7 @@ func (c *Collector) decideRound(r *attestationRound) {
 		if !r.isRetried {
 			c.addUndecided(r, -1)
 		}
-		entry := c.config.ReserveEntry(len(decision.Mismatch))
-		entry.Decisions = append(entry.Decisions, decision)
-		c.config.AddRow(candidate.transaction, candidate.byteCount)
+		c.config.ProposeDecision(decision, candidate.byteCount)
 	}
 	c.exclusion.recordAgreements(r)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 	"github.com/gendry-freight/reprise/internal/replica/leader/admission"
 	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
+	"github.com/gendry-freight/reprise/internal/replica/leader/intents"
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
 	"github.com/gendry-freight/reprise/internal/replica/leader/scheduler"
 	"github.com/gendry-freight/reprise/internal/replica/leader/steps"
@@ -77,32 +78,34 @@ type dispatcher struct {
 	reported reportKey
 
 	// Each component depends only on components above it.
-	term          *term.Term
-	tasks         *taskqueue.Queue
-	proposals     *proposals.Queue
-	scheduler     *scheduler.Scheduler
-	allowances    *proposals.Allowances
-	outputs       *attestation.OutputGate
-	configuration *proposals.ConfigurationWriter
-	backups       *proposals.BackupManager
-	archiveEpochs *proposals.ArchiveEpochs
-	congestion    *streams.CongestionControl
-	load          *admission.LoadMeter
-	gate          *admission.StepGate
-	inspector     *engine.StepInspector
-	lookahead     *steps.Lookahead
-	steps         *steps.Runner
-	collector     *attestation.Collector
-	failures      *attestation.FailureGate
-	fetches       *fetches.Scheduler
-	chunks        *streams.Inbox
-	fetchBacklog  *scheduler.Flow
-	streams       *streams.Manager
-	admission     *admission.Controller
-	resumer       *resumer
-	proposer      *proposals.Proposer
-	monitors      []*progressMonitor
-	blocks        blockPublisher
+	term            *term.Term
+	tasks           *taskqueue.Queue
+	proposals       *proposals.Queue
+	scheduler       *scheduler.Scheduler
+	allowances      *proposals.Allowances
+	outputs         *attestation.OutputGate
+	configuration   *proposals.ConfigurationWriter
+	backups         *proposals.BackupManager
+	archiveEpochs   *proposals.ArchiveEpochs
+	congestion      *streams.CongestionControl
+	load            *admission.LoadMeter
+	gate            *admission.StepGate
+	inspector       *engine.StepInspector
+	lookahead       *steps.Lookahead
+	intentRequester *intents.Requester
+	intentResponder *intents.Responder
+	steps           *steps.Runner
+	collector       *attestation.Collector
+	failures        *attestation.FailureGate
+	fetches         *fetches.Scheduler
+	chunks          *streams.Inbox
+	fetchBacklog    *scheduler.Flow
+	streams         *streams.Manager
+	admission       *admission.Controller
+	resumer         *resumer
+	proposer        *proposals.Proposer
+	monitors        []*progressMonitor
+	blocks          blockPublisher
 }
 
 func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialState) *dispatcher {
@@ -131,6 +134,7 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 	d.inspector = engine.NewStepInspector(d.state.ShardMap, c.Self.Group)
 	d.lookahead = steps.NewLookahead(d.link, d.inspector)
 	d.createLimitComponents(c)
+	d.createIntentComponents()
 	d.createExecutionComponents(c, initial.archive)
 	d.createEntryComponents(c, &initial)
 	d.monitors = d.newProgressMonitors()
@@ -158,16 +162,24 @@ func (d *dispatcher) createLimitComponents(c DispatcherConfig) {
 	})
 }
 
+func (d *dispatcher) createIntentComponents() {
+	config := intents.Config{
+		Group: d.self.Group, Loop: d.stage, State: d.state, Proposals: d.proposals, ProbeGroup: d.peers.ProbeGroup,
+		SendFrame: func(group int, frame *peerpb.Frame) { d.streams.SendFrame(group, frame) },
+	}
+	d.intentRequester, d.intentResponder = intents.NewRequester(config), intents.NewResponder(config, d.outputs)
+}
+
 // createExecutionComponents creates the components that advance open transactions.
 func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetches.LedgerArchive) {
 	d.steps = steps.New(steps.Config{
 		State: d.state, Link: d.link, Tasks: d.tasks, Proposals: d.proposals, Congestion: d.congestion,
 		Lookahead: d.lookahead, MaxBacklog: c.Settings.MaxBacklog, Scheduler: d.scheduler, Loop: d.stage, Gate: d.gate,
-		CountStartChecks: func() int { return d.admission.CountStartChecks() },
+		CountStartChecks: func() int { return d.admission.CountStartChecks() }, RequestIntents: d.intentRequester.RequestForStep,
 	})
 	d.collector = attestation.NewCollector(attestation.CollectorConfig{
 		Self: c.Self, Loop: d.stage, Logger: c.Logger, State: d.state, RequestReplay: d.requestReplay,
-		AttestationTimeout: d.status.AttestationTimeout, ReserveEntry: d.proposals.ReserveEntry, AddRow: d.proposals.AddRow,
+		AttestationTimeout: d.status.AttestationTimeout, ReserveEntry: d.proposals.ReserveEntry, ProposeDecision: d.intentRequester.ProposeDecision,
 		DescribeMember: func(slot int) attestation.Member { return d.status.Members[slot] },
 		ReserveEntryWithCallback: func(done func(isApplied bool)) *enginepb.Entry {
 			return d.proposals.ReserveEntryWithCallback(0, done)
@@ -199,7 +211,7 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 func (d *dispatcher) createEntryComponents(c DispatcherConfig, initial *initialState) {
 	d.admission = admission.New(admission.Config{
 		Self: c.Self, Term: d.term, Loop: d.stage, State: d.state, Link: d.link, History: initial.history, Tasks: d.tasks,
-		Outputs: d.outputs, Proposals: d.proposals, Steps: d.steps, Lookahead: d.lookahead,
+		Outputs: d.outputs, Proposals: d.proposals, Steps: d.steps, Lookahead: d.lookahead, RequestIntents: d.intentRequester.RequestForStep,
 		Scheduler: d.scheduler, MaxBacklog: c.Settings.MaxBacklog, Refusals: initial.refusals,
 		GetTime: d.clock.GetTime, PredictBacklogAllowance: d.steps.PredictBacklogAllowance,
 		MeasureLoad: d.load.MeasureLoad, CheckCongestion: d.congestion.CheckStart, Gate: d.gate,
@@ -266,6 +278,7 @@ func (d *dispatcher) flushOutputs() {
 	// Starting a fetch can add a task, a claim or a reply, so the tasks and the proposer follow.
 	d.fetches.StartQueuedFetches()
 	d.tasks.Flush()
+	d.intentRequester.FlushRequests()
 	d.streams.FlushStreams()
 	d.endDueArchiveEpoch()
 	if d.getReportKey() != d.reported {
@@ -299,6 +312,8 @@ func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 	chunkSlotCount, isChunkBacklog := d.chunks.HandleApplied(entry)
 	itemCount := countEndedItems(entry, chunkSlotCount)
 	d.adaptWindow(itemCount, commitDelay)
+	// The intents of a finished transaction are requested before its attestations are counted.
+	d.intentRequester.HandleApplied(entry, applied)
 	d.admission.HandleApplied(entry, applied)
 	d.steps.HandleApplied(entry)
 	// Any order of the remaining calls is correct. It affects only which commands are queued first.
@@ -307,6 +322,7 @@ func (d *dispatcher) handleApplied(applied *stateview.AppliedEntry) {
 	d.fetches.HandleApplied(entry, applied)
 	d.collector.HandleApplied(entry, applied)
 	d.streams.HandleApplied(applied)
+	d.intentResponder.HandleApplied(entry, applied)
 }
 
 func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
@@ -314,7 +330,11 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 		// The entry that gets the frame's chunks or acknowledgment must cut for the frame's epoch; see proposals.BackupManager.
 		d.backups.ObserveEpoch(frame.BackupEpoch)
 		d.archiveEpochs.ObserveEpoch(frame.ArchiveEpoch)
-		d.streams.ReceiveFrame(from, frame, d.peers.LearnLeader(from, frame))
+		leaderChanged := d.peers.LearnLeader(from, frame)
+		d.streams.ReceiveFrame(from, frame, leaderChanged)
+		// A request follows the chunks, which may move the range of its valid IDs.
+		d.intentResponder.ReceiveRequests(from.Group, frame.IntentRequests)
+		d.intentRequester.ReceiveFrame(from.Group, frame, leaderChanged || streams.IsLeaderProbe(from, frame))
 		d.gate.ReceiveFrame(from.Group, frame)
 		return
 	}
@@ -352,6 +372,7 @@ func (d *dispatcher) handleTick() {
 	d.proposer.HandleTick(now)
 	d.congestion.UpdateQueueDelays(d.streams.GetQueueDelay, d.scheduler.GetMaxWait(scheduler.ClassStart))
 	d.collector.HandleTick(now)
+	d.intentRequester.HandleTick(now)
 	d.failures.HandleTick(now)
 	d.fetches.HandleTick(now)
 	d.streams.HandleTick(now)

@@ -4,6 +4,7 @@
 //   - admission decides which writes enter the log, and answers them.
 //   - steps executes runnable transactions.
 //   - fetches sends their requests.
+//   - intents lets them commit in other groups without a prepare.
 //   - streams exchanges chunks with other groups.
 //   - migration moves transactions to another deployment.
 //   - scheduler decides when waiting work begins.

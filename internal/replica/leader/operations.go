@@ -31,6 +31,7 @@ func callDispatcher[Answer any](l *Leader, start func(d *dispatcher, answer func
 
 func (l *Leader) raiseClock(timestamp int64) {
 	l.postToDispatcher(func(d *dispatcher) {
+		d.intentResponder.ObserveRead(timestamp)
 		entry := d.proposals.ReserveEntry(0)
 		entry.MinimumClock = max(entry.MinimumClock, timestamp)
 	})

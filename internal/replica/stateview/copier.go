@@ -39,6 +39,7 @@ type AppliedEntry struct {
 	Resolutions                  []engine.ResolutionStatus
 	ClaimedFetches, EndedFetches []FetchKey
 	Replays                      []Transaction
+	IntentAnswers                []*enginepb.IntentAnswer
 }
 
 // Cancellation is the result of a cancellation, and whether its transaction is open after the entry.
@@ -78,7 +79,7 @@ func (c *Copier) GetSummary() Summary { return c.summary }
 func (c *Copier) updateSummary() {
 	s, state := &c.summary, c.state
 	s.Time, s.Usage, s.HasBacklog = state.GetTime(), state.GetUsage(), state.HasBacklog()
-	s.IsQuiesced = state.IsQuiesced()
+	s.IsQuiesced, s.MayRequestIntents = state.IsQuiesced(), state.MayRequestIntents()
 	s.AwaitsResumption, s.UnarchivedAbortTime = state.AwaitsResumption(), state.GetUnarchivedAbortTime()
 	s.nextTimerTime, s.monotonicTimerDelay = state.GetNextTimerTime(), state.GetMonotonicTimerDelay()
 	// Apply replaces the configuration instead of modifying it.
@@ -90,6 +91,7 @@ func (c *Copier) updateSummary() {
 		stream := state.GetStream(group)
 		s.Streams[group] = StreamPosition{
 			stream.LastSent, stream.LastAcknowledged, stream.LastReceived, state.GetLastHandled(group), int(stream.UnacknowledgedBytes),
+			stream.IntentFloor,
 		}
 	}
 }
@@ -259,7 +261,7 @@ func (c *Copier) detachTransaction(t *Transaction) {
 	t.ID, t.Program = unsafe.String(unsafe.SliceData(id), len(id)), internName(&c.lastProgram, t.Program)
 	if !t.IsPartial {
 		t.Input, t.Record = c.buffers.Clone(t.Input), c.buffers.Clone(t.Record)
-		t.Completion = c.buffers.Clone(t.Completion)
+		t.Completion, t.RemoteReservations = c.buffers.Clone(t.Completion), c.buffers.Clone(t.RemoteReservations)
 	}
 }
 

@@ -21,6 +21,7 @@ func viewTransaction(t *engine.Transaction) Transaction {
 		Number: t.Number, ID: t.Id, Program: t.Program, Input: t.Input, Record: t.Record,
 		Completion: t.Ending.GetCompletion(), Deployment: t.Deployment,
 		OperationCount: t.OperationCount, CancellationCount: t.CancellationCount, RowBytes: t.GetRowBytes(),
+		NeedsPrepare: t.NeedsPrepare, RemoteReservations: t.RemoteReservations,
 	}
 	switch {
 	case t.IsRunnable():

@@ -29,7 +29,9 @@ type Summary struct {
 	// IsQuiesced is the result of engine.State.IsQuiesced.
 	IsQuiesced bool
 	HasBacklog bool
-	ShardMap   *keyspace.ShardMap
+	// MayRequestIntents is the result of engine.State.MayRequestIntents.
+	MayRequestIntents bool
+	ShardMap          *keyspace.ShardMap
 	// HasSeenMove and frozenShards are the results of the engine.State's methods.
 	HasSeenMove  bool
 	frozenShards *keyspace.ShardSet
@@ -46,6 +48,7 @@ type Summary struct {
 type StreamPosition struct {
 	LastSent, LastAcknowledged, LastReceived, LastHandled uint64
 	UnacknowledgedBytes                                   int
+	IntentFloor                                           uint64
 }
 
 // Deployment is what running a program needs to know about its deployment.

@@ -38,6 +38,11 @@ type Transaction struct {
 	IsPartial bool
 	// NeedsBacklogAllowance is engine.Prediction.NeedsBacklogAllowance if Record is predicted.
 	NeedsBacklogAllowance bool
+	// NeedsPrepare and RemoteReservations are those of the enginepb.Transaction.
+	NeedsPrepare       bool
+	RemoteReservations []byte
+	// IntentAddresses lists the counters of other groups that the decision needs intents for. Only AppliedEntry.Replays has it.
+	IntentAddresses [][]byte
 }
 
 // NewTask returns the task that executes the transaction on its record.
@@ -64,7 +69,7 @@ func (t *Transaction) GetByteCount() int { return len(t.Input) + len(t.Record) +
 
 // MakePartial drops the fields that only an execution needs.
 func (t *Transaction) MakePartial() {
-	t.Input, t.Record, t.Completion, t.IsPartial = nil, nil, nil, true
+	t.Input, t.Record, t.Completion, t.RemoteReservations, t.IsPartial = nil, nil, nil, nil, true
 }
 
 // FetchKey identifies a fetch operation.

@@ -58,10 +58,11 @@ var layers = []struct{ name, imports string }{
 	{"replica/leader/*", "replica/attestation"},
 	{"replica/leader/proposals", "replica/leader/*"},
 	{"replica/leader/fetches", "replica/leader/proposals"},
+	{"replica/leader/intents", "replica/leader/proposals"},
 	{"replica/leader/streams", "replica/leader/proposals"},
 	{"replica/leader/steps", "replica/leader/streams"},
 	{"replica/leader/admission", "replica/leader/steps"},
-	{"replica/leader", "replica/read replica/leader/admission replica/leader/fetches"},
+	{"replica/leader", "replica/read replica/leader/admission replica/leader/fetches replica/leader/intents"},
 	{"replica", "replica/leader"},
 
 	// The API and the process. The client runs backups and inspections itself.

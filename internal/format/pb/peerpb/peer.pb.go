@@ -77,6 +77,9 @@ type Frame struct {
 	Capacity        *Capacity        `protobuf:"bytes,94,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	CapacityQueries []*CapacityQuery `protobuf:"bytes,92,rep,name=capacity_queries,json=capacityQueries,proto3" json:"capacity_queries,omitempty"`
 	CapacityReplies []*CapacityReply `protobuf:"bytes,93,rep,name=capacity_replies,json=capacityReplies,proto3" json:"capacity_replies,omitempty"`
+	// They are outside the stream, but backup_epoch and archive_epoch apply to them as to a chunk.
+	IntentRequests []*enginepb.IntentRequest `protobuf:"bytes,12,rep,name=intent_requests,json=intentRequests,proto3" json:"intent_requests,omitempty"`
+	IntentAnswers  []*enginepb.IntentAnswer  `protobuf:"bytes,13,rep,name=intent_answers,json=intentAnswers,proto3" json:"intent_answers,omitempty"`
 	// Between the coordinator of a read and leaders.
 	ReadRequests []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
 	ReadReplies  []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
@@ -318,6 +321,20 @@ func (x *Frame) GetCapacityQueries() []*CapacityQuery {
 func (x *Frame) GetCapacityReplies() []*CapacityReply {
 	if x != nil {
 		return x.CapacityReplies
+	}
+	return nil
+}
+
+func (x *Frame) GetIntentRequests() []*enginepb.IntentRequest {
+	if x != nil {
+		return x.IntentRequests
+	}
+	return nil
+}
+
+func (x *Frame) GetIntentAnswers() []*enginepb.IntentAnswer {
+	if x != nil {
+		return x.IntentAnswers
 	}
 	return nil
 }
@@ -1715,7 +1732,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/capacity.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xd7\x0f\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1ereprise/engine/v1/intent.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/capacity.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xea\x10\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1750,7 +1767,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"queueDelay\x88\x01\x01\x125\n" +
 	"\bcapacity\x18^ \x01(\v2\x19.reprise.peer.v1.CapacityR\bcapacity\x12I\n" +
 	"\x10capacity_queries\x18\\ \x03(\v2\x1e.reprise.peer.v1.CapacityQueryR\x0fcapacityQueries\x12I\n" +
-	"\x10capacity_replies\x18] \x03(\v2\x1e.reprise.peer.v1.CapacityReplyR\x0fcapacityReplies\x12A\n" +
+	"\x10capacity_replies\x18] \x03(\v2\x1e.reprise.peer.v1.CapacityReplyR\x0fcapacityReplies\x12I\n" +
+	"\x0fintent_requests\x18\f \x03(\v2 .reprise.engine.v1.IntentRequestR\x0eintentRequests\x12F\n" +
+	"\x0eintent_answers\x18\r \x03(\v2\x1f.reprise.engine.v1.IntentAnswerR\rintentAnswers\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadReplies\x12J\n" +
 	"\x10deadlock_queries\x18\x87\x01 \x03(\v2\x1e.reprise.peer.v1.DeadlockQueryR\x0fdeadlockQueries\x12J\n" +
@@ -1930,10 +1949,12 @@ var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Capacity)(nil),               // 18: reprise.peer.v1.Capacity
 	(*CapacityQuery)(nil),          // 19: reprise.peer.v1.CapacityQuery
 	(*CapacityReply)(nil),          // 20: reprise.peer.v1.CapacityReply
-	(*DeadlockQuery)(nil),          // 21: reprise.peer.v1.DeadlockQuery
-	(*DeadlockReply)(nil),          // 22: reprise.peer.v1.DeadlockReply
-	(*enginepb.Configuration)(nil), // 23: reprise.engine.v1.Configuration
-	(*DiskSpace)(nil),              // 24: reprise.peer.v1.DiskSpace
+	(*enginepb.IntentRequest)(nil), // 21: reprise.engine.v1.IntentRequest
+	(*enginepb.IntentAnswer)(nil),  // 22: reprise.engine.v1.IntentAnswer
+	(*DeadlockQuery)(nil),          // 23: reprise.peer.v1.DeadlockQuery
+	(*DeadlockReply)(nil),          // 24: reprise.peer.v1.DeadlockReply
+	(*enginepb.Configuration)(nil), // 25: reprise.engine.v1.Configuration
+	(*DiskSpace)(nil),              // 26: reprise.peer.v1.DiskSpace
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
@@ -1951,22 +1972,24 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	18, // 12: reprise.peer.v1.Frame.capacity:type_name -> reprise.peer.v1.Capacity
 	19, // 13: reprise.peer.v1.Frame.capacity_queries:type_name -> reprise.peer.v1.CapacityQuery
 	20, // 14: reprise.peer.v1.Frame.capacity_replies:type_name -> reprise.peer.v1.CapacityReply
-	10, // 15: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	11, // 16: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	21, // 17: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
-	22, // 18: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
-	1,  // 19: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
-	3,  // 20: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	23, // 21: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	24, // 22: reprise.peer.v1.Status.disk_space:type_name -> reprise.peer.v1.DiskSpace
-	9,  // 23: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	15, // 24: reprise.peer.v1.AttemptCounts.endpoints:type_name -> reprise.peer.v1.AttemptCounts.Endpoint
-	12, // 25: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	21, // 15: reprise.peer.v1.Frame.intent_requests:type_name -> reprise.engine.v1.IntentRequest
+	22, // 16: reprise.peer.v1.Frame.intent_answers:type_name -> reprise.engine.v1.IntentAnswer
+	10, // 17: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	11, // 18: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	23, // 19: reprise.peer.v1.Frame.deadlock_queries:type_name -> reprise.peer.v1.DeadlockQuery
+	24, // 20: reprise.peer.v1.Frame.deadlock_replies:type_name -> reprise.peer.v1.DeadlockReply
+	1,  // 21: reprise.peer.v1.Frame.packet:type_name -> reprise.peer.v1.Packet
+	3,  // 22: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	25, // 23: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	26, // 24: reprise.peer.v1.Status.disk_space:type_name -> reprise.peer.v1.DiskSpace
+	9,  // 25: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	15, // 26: reprise.peer.v1.AttemptCounts.endpoints:type_name -> reprise.peer.v1.AttemptCounts.Endpoint
+	12, // 27: reprise.peer.v1.AttemptReport.attempt:type_name -> reprise.peer.v1.AttemptReference
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }

@@ -57,6 +57,8 @@ type Config struct {
 	Proposals *proposals.Queue
 	Steps     stepPredictor
 	Lookahead *steps.Lookahead
+	// RequestIntents is intents.Requester.RequestForStep.
+	RequestIntents func(entry *enginepb.Entry, remoteReservations []byte, step *enginepb.Step)
 
 	Scheduler *scheduler.Scheduler
 	// MaxBacklog is the length at which a queue refuses writes.

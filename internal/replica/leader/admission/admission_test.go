@@ -122,7 +122,7 @@ func submitWrites(state *engine.State, overload OverloadStatus, writes []request
 		Scheduler: f.scheduler, MaxBacklog: 100, Refusals: new(atomic.Pointer[Refusals]),
 		Loop: inlineLoop{loop}, Term: term.New(loop), State: new(copier.GetSummary()), Link: newDirectLink(copier),
 		History: &f.history, Tasks: tasks,
-		Proposals: f.proposals, Steps: &f.predictor,
+		Proposals: f.proposals, Steps: &f.predictor, RequestIntents: func(*enginepb.Entry, []byte, *enginepb.Step) {},
 		GetTime: func() int64 { return 0 }, PredictBacklogAllowance: func() int { return 0 },
 		MeasureLoad: func(Backlog) OverloadStatus { return overload },
 	})

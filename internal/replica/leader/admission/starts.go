@@ -214,10 +214,7 @@ func (a *Controller) proposeStart(w *write) {
 // deferLargeStart reports whether the last step of w is large, and then adds a check that awaits its slots. The earlier
 // steps have one operation each.
 func (a *Controller) deferLargeStart(w *write) (isLarge bool) {
-	step := w.start.Step
-	if count := len(w.predictedSteps); count > 0 {
-		step = w.predictedSteps[count-1]
-	}
+	step := w.getLastStep()
 	source := steps.Source{Deployment: w.start.Deployment, Program: w.start.Program, IsStart: true}
 	isLarge = len(step.Progress) >= steps.MinLargeStepBytes && a.Steps.DeferIfLarge(source, step, func() {
 		w.hasStepSlots = true
@@ -241,6 +238,15 @@ func (a *Controller) queueStart(w *write) {
 		step.StartPosition = uint32(len(entry.Starts))
 		entry.Steps = append(entry.Steps, step)
 	}
+	a.RequestIntents(entry, nil, w.getLastStep())
+}
+
+// getLastStep returns the last step that is logged with the start w.
+func (w *write) getLastStep() *enginepb.Step {
+	if count := len(w.predictedSteps); count > 0 {
+		return w.predictedSteps[count-1]
+	}
+	return w.start.Step
 }
 
 // HasStart reports whether an admitted start that is not yet applied satisfies matches.

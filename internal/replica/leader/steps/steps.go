@@ -40,6 +40,8 @@ type Config struct {
 	Scheduler  *scheduler.Scheduler
 	// CountStartChecks is admission.Controller.CountStartChecks.
 	CountStartChecks func() int
+	// RequestIntents is intents.Requester.RequestForStep.
+	RequestIntents func(entry *enginepb.Entry, remoteReservations []byte, step *enginepb.Step)
 }
 
 // Runner holds the runnable transactions of a term.
@@ -93,8 +95,9 @@ type Run struct {
 	// isSlow is set once the task is older than taskqueue.WithdrawalInterval.
 	isSlow bool
 	class  taskqueue.Class
-	// needsBacklogAllowance is from stateview.Transaction.
-	needsBacklogAllowance bool
+	// These are from stateview.Transaction.
+	needsBacklogAllowance, needsPrepare bool
+	remoteReservations                  []byte
 	// source is what the run executes. It is kept only for predictSuccessor.
 	source *stateview.Transaction
 	// Sibling is the previous run that rests on the same message, or nil.
@@ -236,6 +239,7 @@ func (s *Runner) executeStep(t *stateview.Transaction, class taskqueue.Class, is
 	run.class, run.recordHash, run.rowBytes = class, engine.HashTask(task), t.RowBytes
 	run.step.InputHash = t.HashInput()
 	run.isLatest, run.needsBacklogAllowance = true, t.NeedsBacklogAllowance
+	run.needsPrepare, run.remoteReservations = t.NeedsPrepare, t.RemoteReservations
 	if replaced := s.runs.Put(flatmap.HashNumber(t.Number), t.Number, run); replaced != nil {
 		s.retireRun(replaced)
 	}
@@ -328,6 +332,9 @@ func (s *Runner) proposeIfReady(run *Run) {
 	s.Proposals.AddRow(run.transaction, run.rowBytes)
 	if run.needsBacklogAllowance {
 		entry.BacklogAllowance = max(entry.BacklogAllowance, turnAllowance) + 1
+	}
+	if !run.needsPrepare {
+		s.RequestIntents(entry, run.remoteReservations, &run.step)
 	}
 	if run.source != nil {
 		s.predictSuccessor(run)

@@ -164,7 +164,7 @@ func (m *Manager) FlushStreams() {
 				break
 			}
 			chunk := s.unsent.Peek()
-			if !m.sendFrame(group, chunk) {
+			if !m.SendFrame(group, &peerpb.Frame{Chunks: []*enginepb.Chunk{chunk}}) {
 				break
 			}
 			if s.lastSent == s.lastAcknowledged {
@@ -178,14 +178,12 @@ func (m *Manager) FlushStreams() {
 	}
 }
 
-func (m *Manager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
+// SendFrame adds the acknowledgment, the backup epoch and the load to frame, and sends it if the leader of group is known.
+func (m *Manager) SendFrame(group int, frame *peerpb.Frame) (isSent bool) {
 	s, lastHandled := m.streams[group], m.streams[group].confirmed.LastHandled
 	s.lastReported, s.reportTime = lastHandled, m.Loop.Now()
-	frame := &peerpb.Frame{
-		Chunks: chunks, AcknowledgedSequence: lastHandled,
-		BackupEpoch: m.State.BackupEpoch, Transmission: s.transmission, Capacity: m.GetCapacity(),
-		QueueDelay: new(uint64(m.Chunks.getQueueDelay(group, s.reportTime).Microseconds())),
-	}
+	frame.AcknowledgedSequence, frame.BackupEpoch, frame.Transmission = lastHandled, m.State.BackupEpoch, s.transmission
+	frame.Capacity, frame.QueueDelay = m.GetCapacity(), new(uint64(m.Chunks.getQueueDelay(group, s.reportTime).Microseconds()))
 	return m.Peers.SendToScheduler(group, frame)
 }
 
@@ -211,7 +209,7 @@ func (m *Manager) HandleTick(now time.Duration) {
 		}
 		m.Chunks.recordLag(group, now-s.markTime, now)
 		if s.lastReported < s.confirmed.LastHandled && now-s.reportTime >= acknowledgmentDelay {
-			m.sendFrame(group)
+			m.SendFrame(group, &peerpb.Frame{})
 		}
 		if s.lastAcknowledged >= position.LastSent || m.State.ShardMap.IsRemoved(group) {
 			s.progressTime = now
@@ -221,6 +219,11 @@ func (m *Manager) HandleTick(now time.Duration) {
 			s.progressTime = now
 		}
 	}
+}
+
+// IsLeaderProbe reports whether frame is the probe of a leader, which has started to lead or misses acknowledgments.
+func IsLeaderProbe(from platform.NodeID, frame *peerpb.Frame) bool {
+	return frame.Probe && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot
 }
 
 // ReceiveFrame handles a frame of another group. leaderChanged tells whether it has named a new leader.
@@ -240,10 +243,9 @@ func (m *Manager) ReceiveFrame(from platform.NodeID, frame *peerpb.Frame, leader
 	if frame.QueueDelay != nil {
 		s.queueDelay, s.queueDelayTime = time.Duration(*frame.QueueDelay)*time.Microsecond, m.Loop.Now()
 	}
-	// A leader probes when it starts to lead and when it misses acknowledgments.
-	isLeaderProbe := frame.Probe && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot
+	isLeaderProbe := IsLeaderProbe(from, frame)
 	if leaderChanged || isLeaderProbe {
-		m.sendFrame(from.Group)
+		m.SendFrame(from.Group, &peerpb.Frame{})
 	}
 	if leaderChanged || frame.IncompleteTransmission == s.transmission {
 		m.rewindStream(s)
