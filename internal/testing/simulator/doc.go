@@ -66,6 +66,8 @@
 //     parent runs with its own program and input; 1.
 //   - reply: A refused write has no effect. Look-ups are linearizable. The outcome stream equals the log; 1.
 //   - read: A read sees exactly the commits up to its timestamp, including every verdict before its start; 2.
+//   - intent: A decision covers a committed intent for each of its counters, with that intent's ID, clock and sequence. No
+//     owner applies an effect without a prepare or a live intent, also after a restore; 2.
 //   - state-hash: State hashes are equal at each index and in each loaded snapshot. Two replicas include their cached
 //     records only at every 32nd index, because that flushes the caches. At the end, all five histories are complete and
 //     equal; 3.
@@ -101,7 +103,7 @@
 //   - loop-read: No loop reads a database. The replicas of a group have caches for no value, a few values and all values,
 //     so state-hash also shows a result that depends on the cache.
 //   - liveness, leak: Within 90 s of the last fault, everything ends and all replicas are voters. Final transactions can
-//     take every balance, lock and unconsumed message. No participation, outbox chunk or leader work remains.
+//     take every balance, lock and unconsumed message. No participation, intent, outbox chunk or leader work remains.
 //
 // A simulated operator vouches for the intact disks only in a leaderless group that has two lost disks.
 //

@@ -23,6 +23,7 @@ var requiredEvents = []string{
 	"message precedes a timeout after a restore",
 	"abort with start_conflict", "abort with invalid_argument", "identical start by a transaction",
 	"write refused with ERROR_CODE_CONFLICT",
+	"direct commit", "prepare instead of intents", "renewed intent", "refused intent",
 	"voided step", "mispredicted step", "wake-up spans entries", "repeated replay", "exclusion",
 	"repeated fetch", "fetch with unknown outcome", "write with unknown outcome", "duplicate write",
 	"write refused with ERROR_CODE_OVERLOADED", "replica discards its data", "recovered from data loss", "disk marked current",

@@ -149,7 +149,9 @@ func (r *restoredCluster) deliverChunks() (hasDelivered bool) {
 }
 
 func (r *restoredCluster) applyEntry(state *engine.State, entry *enginepb.Entry) {
-	block := &state.Apply(entry).Block
+	result := state.Apply(entry)
+	checkCoveredEffects(state.GetGroup(), result)
+	block := &result.Block
 	for i, outcome := range block.Outcomes {
 		var audit historypb.Audit
 		decodeMessage(block.Audits[i], &audit)

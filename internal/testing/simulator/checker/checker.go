@@ -43,6 +43,7 @@ const (
 	CheckOrder        Check = "order"
 	CheckConflict     Check = "conflict"
 	CheckInvariant    Check = "invariant"
+	CheckIntent       Check = "intent"
 	CheckMove         Check = "move"
 	CheckEntryBound   Check = "entry-bound"
 	// CheckPanic means that production code has panicked.
@@ -102,6 +103,7 @@ type Checker struct {
 	ledger          ledger
 	messages        messageModel
 	fetches         map[string]*fetch
+	grants          map[intentKey][]grant
 	// requests holds the lock and select operations by address.
 	requests map[string][]*issuedOperation
 	// entryCount counts the applied entries of all groups, and thus orders their events.
@@ -118,7 +120,7 @@ func New(config Config) *Checker {
 		config: config, transactions: map[string]*transaction{}, writes: map[writeKey]*writeState{}, fetches: map[string]*fetch{},
 		ledger:   ledger{keys: map[string]*keyHistory{}},
 		messages: messageModel{byKey: map[writeKey]*message{}, byAddress: map[string][]*message{}},
-		requests: map[string][]*issuedOperation{}, moves: newMoveModel(config.GroupCount),
+		requests: map[string][]*issuedOperation{}, moves: newMoveModel(config.GroupCount), grants: map[intentKey][]grant{},
 		attempts: attemptLogs{map[string]*attemptLog{}, map[attemptKey]*attemptLog{}},
 	}
 	for group := range config.GroupCount + config.AddedGroupCount {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 
@@ -72,7 +73,7 @@ func (c *Checker) DescribeLeak(includeSubscriptions bool) string {
 			return fmt.Sprintf("group %d has the usage %+v", g.group, usage)
 		}
 	}
-	return c.DescribeUnfinishedWork()
+	return cmp.Or(c.describeLiveIntents(), c.DescribeUnfinishedWork())
 }
 
 // DescribeOpenTransactions returns one line for each, and one for each request to a lock that has waiters.

@@ -300,6 +300,9 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 			c.countEvent("voided step")
 		}
 	}
+	for _, decision := range entry.Decisions {
+		c.checkNamedIntents(g, decision)
+	}
 	migrating := c.addMigrationTargets(g, entry.Migrations)
 	if timerStart.logTime > now {
 		c.countEvent("timer margin")
@@ -314,6 +317,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	entryBytes, outboxBytes := entry.SizeVT(), g.state.GetUsage().OutboxBytes
 	result := g.state.Apply(entry)
 	c.checkEntryBound(g, entryBytes, outboxBytes, result)
+	c.recordIntents(g, entry, result)
 
 	// The commit of a move raises the time of its target to that of its source.
 	c.entryTime, now, g.time.wall = now, g.state.GetTime(), g.state.GetTime()
