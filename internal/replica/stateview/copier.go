@@ -115,7 +115,13 @@ func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, resul
 	}
 	for position, t := range c.reader.ViewReplays(result) {
 		c.detachTransaction(&t)
+		t.IntentAddresses = c.copyIntentAddresses(result.Replays[position])
 		applied.Replays[position] = t
+	}
+	for _, answer := range result.IntentAnswers {
+		applied.IntentAnswers = append(applied.IntentAnswers, &enginepb.IntentAnswer{
+			Id: answer.Id, Clock: answer.Clock, Sequence: answer.Sequence, RefusedIndexes: slices.Clone(answer.RefusedIndexes),
+		})
 	}
 	for group, previous := range previousStreams {
 		for sequence := previous.LastSent + 1; sequence <= c.summary.Streams[group].LastSent; sequence++ {
@@ -123,6 +129,14 @@ func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, resul
 		}
 	}
 	return applied
+}
+
+func (c *Copier) copyIntentAddresses(t *engine.Transaction) (addresses [][]byte) {
+	addresses = c.state.AppendIntentAddresses(nil, t)
+	for i := range addresses {
+		addresses[i] = c.buffers.Clone(addresses[i])
+	}
+	return addresses
 }
 
 func (c *Copier) copyNewWork(entry *enginepb.Entry, result *engine.Result) (work Work) {

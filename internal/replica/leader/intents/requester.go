@@ -81,7 +81,7 @@ func (r *Requester) markChanged(o *owner) {
 func (r *Requester) HandleApplied(entry *enginepb.Entry, applied *stateview.AppliedEntry) {
 	for group, stream := range r.State.Streams {
 		if group == len(r.owners) {
-			r.owners = append(r.owners, &owner{group: group, counters: map[string]*counter{}})
+			r.owners = append(r.owners, &owner{group: group, nextID: 1, counters: map[string]*counter{}})
 		}
 		if o := r.owners[group]; stream.IntentFloor > o.floor {
 			o.floor, o.nextID = stream.IntentFloor, max(o.nextID, stream.IntentFloor)

@@ -24,7 +24,7 @@ type grant struct {
 // recordIntents follows the Apply of entry.
 func (c *Checker) recordIntents(g *groupLog, entry *enginepb.Entry, result *engine.Result) {
 	for position, request := range entry.IntentRequests {
-		answer, home := &result.IntentAnswers[position], int(request.Group)
+		answer, home := result.IntentAnswers[position], int(request.Group)
 		for index, address := range request.Addresses {
 			if slices.Contains(answer.RefusedIndexes, uint32(index)) {
 				c.countEvent("refused intent")
