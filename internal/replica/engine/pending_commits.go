@@ -34,9 +34,6 @@ func (s *State) VisitPreparedHomes(address []byte, timestamp int64, visit func(h
 	}
 }
 
-// IsStreamDeferred reports whether the chunk from home that follows GetLastHandled is received, and thus may be partly applied.
-func (s *State) IsStreamDeferred(home int) bool { return s.exchange.IsStreamDeferred(home) }
-
 // HasDeferredCommit reports whether a handled chunk from home has a commit at or below timestamp that is not yet applied.
 func (s *State) HasDeferredCommit(home int, timestamp int64) bool {
 	return s.tasks.ContainsContinuation(tasks.RemoteOutcome, home, func(stored []byte) bool {
@@ -54,6 +51,8 @@ func (s *State) PreviewChunk(home int, content []byte, visit func(Change)) (last
 		for _, message := range messages {
 			var effects []progress.Effect
 			switch message.Kind {
+			case exchange.KindDirectCommit:
+				effects = message.Effects
 			case exchange.KindCommit:
 				p := s.holds.PeekParticipation(core.NewReference(home, message.Transaction))
 				effects, isComplete = p.Effects, isComplete && p.PrepareTimestamp != 0

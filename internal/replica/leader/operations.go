@@ -31,6 +31,7 @@ func callDispatcher[Answer any](l *Leader, start func(d *dispatcher, answer func
 
 func (l *Leader) raiseClock(timestamp int64, done func(isApplied bool)) {
 	callDispatcher(l, func(d *dispatcher, answer func(bool)) {
+		d.intentResponder.ObserveRead(timestamp)
 		entry := d.proposals.ReserveEntryWithCallback(0, answer)
 		entry.MinimumClock = max(entry.MinimumClock, timestamp)
 	}, done)

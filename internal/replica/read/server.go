@@ -3,6 +3,7 @@ package read
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -51,6 +52,8 @@ type State interface {
 	IsStreamDeferred(home int) bool
 	HasDeferredCommit(home int, timestamp int64) bool
 	VisitPreparedHomes(address []byte, timestamp int64, visit func(home int))
+	VisitIntentHomes(address []byte) iter.Seq[int]
+	HasIntents(home int) bool
 	PreviewChunk(home int, content []byte, visit func(engine.Change)) (lastTimestamp int64, isComplete bool)
 	IsKeyQuarantined(address []byte) bool
 	FindQuarantinedKey(prefix []byte) []byte
@@ -73,7 +76,7 @@ type ServerConfig struct {
 	// AwaitConfirmation calls done once a peer has confirmed the present state, or the term has ended.
 	AwaitConfirmation func(done func(isConfirmed bool))
 	// RaiseClock has an entry that is not yet proposed raise the group's clock to at least timestamp. It calls done once that
-	// entry is applied, or the term has ended.
+	// entry is applied, or the term has ended. An intent that is applied after the call permits only commits above timestamp.
 	RaiseClock func(timestamp int64, done func(isApplied bool))
 }
 

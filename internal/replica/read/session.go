@@ -100,7 +100,8 @@ func (s *Server) handleOwnLog(session *readSession, isLeader bool) {
 	}
 }
 
-// handleReachedTimestamp completes the waits: no transaction can prepare at or below the timestamp any more.
+// handleReachedTimestamp completes the waits: no transaction can prepare at or below the timestamp any more. An intent
+// from after the start of the pass needs none; see ServerConfig.RaiseClock.
 func (s *Server) handleReachedTimestamp(session *readSession) {
 	if !session.hasReachedTimestamp {
 		session.hasReachedTimestamp = true
@@ -138,11 +139,22 @@ func (r *readSession) getScopeCount() int { return max(1, len(r.addresses)) }
 
 // visitHomes calls visit at least once for each home whose commits on the address at index may be missing here.
 func (s *Server) visitHomes(session *readSession, index int, includesIntents bool, visit func(home int)) {
-	var address []byte
-	if session.export == nil {
-		address = session.addresses[index]
+	state := s.config.State
+	if session.export != nil {
+		state.VisitPreparedHomes(nil, session.timestamp, visit)
+		for home := range s.shardMap.GetGroupCount() {
+			if includesIntents && state.HasIntents(home) {
+				visit(home)
+			}
+		}
+		return
 	}
-	s.config.State.VisitPreparedHomes(address, session.timestamp, visit)
+	state.VisitPreparedHomes(session.addresses[index], session.timestamp, visit)
+	if includesIntents {
+		for home := range state.VisitIntentHomes(session.addresses[index]) {
+			visit(home)
+		}
+	}
 }
 
 func (s *Server) removeWaits(session *readSession, isObsolete func(*homeWait) bool) {
