@@ -108,7 +108,7 @@ func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, resul
 		Work: c.copyNewWork(entry, result), Index: index, StateHash: stateHash, Summary: c.summary,
 		RandomSeed: c.buffers.Clone(entry.RandomSeed), Replays: make([]Transaction, len(result.Replays)),
 		ClaimedFetches: ListFetchKeys(result.Claimed), EndedFetches: ListFetchKeys(result.EndedFetches),
-		Resolutions: slices.Clone(result.Resolutions),
+		Resolutions: slices.Clone(result.Resolutions), IntentAnswers: slices.Clone(result.IntentAnswers),
 	}
 	for i, id := range slices.Concat(entry.Cancellations, entry.Terminations)[:len(result.Cancellations)] {
 		applied.Cancellations = append(applied.Cancellations, c.reader.GetCancellation(id, result.Cancellations[i]))
@@ -117,11 +117,6 @@ func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, resul
 		c.detachTransaction(&t)
 		t.IntentAddresses = c.copyIntentAddresses(result.Replays[position])
 		applied.Replays[position] = t
-	}
-	for _, answer := range result.IntentAnswers {
-		applied.IntentAnswers = append(applied.IntentAnswers, &enginepb.IntentAnswer{
-			Id: answer.Id, Clock: answer.Clock, Sequence: answer.Sequence, RefusedIndexes: slices.Clone(answer.RefusedIndexes),
-		})
 	}
 	for group, previous := range previousStreams {
 		for sequence := previous.LastSent + 1; sequence <= c.summary.Streams[group].LastSent; sequence++ {

@@ -162,7 +162,8 @@ func (o *owner) recordAnswer(answer *enginepb.IntentAnswer) {
 }
 
 func (o *owner) removeRequest(position int) (removed *request) {
-	removed, o.unanswered = o.unanswered[position], slices.Delete(o.unanswered, position, position+1)
+	removed = o.unanswered[position]
+	o.unanswered = slices.Delete(o.unanswered, position, position+1)
 	if position < o.sentCount {
 		o.sentCount--
 	}

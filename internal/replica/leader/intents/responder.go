@@ -64,11 +64,10 @@ func (r *Responder) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 	if len(answers) == 0 {
 		return
 	}
-	for _, answer := range answers {
-		answer.Clock = max(answer.Clock, r.readTimestamp)
-	}
+	readTimestamp := r.readTimestamp
 	r.outputs.ReleaseRequest(applied.Index, true, func() {
 		for index, answer := range answers {
+			answer.Clock = max(answer.Clock, readTimestamp)
 			r.sendAnswer(int(requests[index].Group), answer)
 		}
 	})
