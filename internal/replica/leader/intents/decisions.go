@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/phases"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
@@ -101,6 +102,7 @@ func (r *Requester) completeOrPostponeDecision(t *transaction) {
 		}
 	}
 	if awaited != nil {
+		r.Proposals.Phases.BeginPhase(t.number, phases.Intent)
 		awaited.waiters = append(awaited.waiters, t)
 		return
 	}
