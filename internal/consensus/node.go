@@ -185,6 +185,7 @@ func (n *Node) handleReady() {
 	}
 	previousCommit := n.hardState.commit
 	n.updateRaftState(&ready)
+	n.recordCommits()
 	deferredSlots := n.getDeferredSlots(previousCommit)
 	for _, message := range ready.Messages {
 		switch message.GetType() {
@@ -213,6 +214,7 @@ func (n *Node) updateRaftState(ready *raft.Ready) {
 	previousHardState, previousSoftState := n.hardState, n.softState
 	if !raft.IsEmptyHardState(ready.HardState) {
 		n.hardState = decodeHardState(ready.HardState)
+		n.reads.commitIndex.Store(n.hardState.commit)
 	}
 	if ready.SoftState != nil {
 		n.softState = *ready.SoftState

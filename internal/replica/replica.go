@@ -21,6 +21,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/replica/leader/fetches"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
+	"github.com/gendry-freight/reprise/internal/replica/phases"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/replica/relay"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
@@ -79,6 +80,10 @@ type Replica struct {
 	checkpoints   *checkpointer
 	rows          *rowWriter
 	archive       *archiveHost
+
+	// sampler and tracer belong to the latest Leader. Only the scheduling stage calls tracer.
+	sampler phases.Sampler
+	tracer  *phases.Tracer
 
 	// unpostedFrames is confined to the scheduling stage.
 	unpostedFrames []receivedFrame
@@ -238,7 +243,7 @@ func (r *Replica) createComponents(env environment, record *archiveRecord) {
 		environment: env, machine: r.machine, directories: r.loader.rows, restart: r.stopForReplacement,
 		isStateUsable: func() bool { return !r.isStopped && !r.divergence.hasApplyFailed() },
 	}
-	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, func(address []byte) int {
+	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, r.clock.GetPresentTime, func(address []byte) int {
 		return r.shardMap.getPresentMap().GetOwner(address)
 	})
 	r.readCoordinator.IsCutOff = func() bool { return !r.IsLeading() && r.statuses.isCutOff() }

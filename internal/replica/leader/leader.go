@@ -19,6 +19,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/leader/proposals"
 	"github.com/gendry-freight/reprise/internal/replica/leader/term"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
+	"github.com/gendry-freight/reprise/internal/replica/phases"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
@@ -52,6 +53,8 @@ type Config struct {
 	Tasks *taskqueue.Queue
 	// ReadIndex calls done once everything committed before the call is applied.
 	ReadIndex func(done func(error))
+	// GetCommitIndex is consensus.Client.GetCommitIndex.
+	GetCommitIndex func() uint64
 	// DescribeGroup returns what the replica knows at present.
 	DescribeGroup func() GroupStatus
 	// ListUnusedDeployments calls done with the IDs of the deployments that no group uses, or with none if a group does
@@ -80,6 +83,8 @@ type DispatcherConfig struct {
 	// ArchiveEpoch is that of the last entry, or zero. ArchiveLease is that of archive.Config.
 	ArchiveEpoch uint64
 	ArchiveLease *platform.Lease
+	// Phases may be nil.
+	Phases *phases.Tracer
 }
 
 // GroupStatus is what the dispatcher needs to know besides the state.
@@ -123,8 +128,8 @@ func New(c Config) *Leader {
 	l.link = l.newLink()
 	l.outputs = attestation.NewOutputGate(proposals.MaxUnappliedEntries, c.Data.GetHash)
 	l.reads = read.NewServer(read.ServerConfig{
-		Self: c.Self, Loop: c.Stage, State: c.State, Data: c.Data, Peers: c.Peers,
-		ReadIndex: c.ReadIndex, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
+		Self: c.Self, Loop: c.Stage, State: c.State, Data: c.Data, Peers: c.Peers, GetTime: c.Clock.GetPresentTime,
+		ReadIndex: c.ReadIndex, GetCommitIndex: c.GetCommitIndex, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
 	})
 	l.migrator = migration.New(migration.Config{
 		Group: c.Self.Group, State: c.State, Tasks: c.Tasks, ProposeMigration: l.proposeMigration, After: c.Stage.After,
@@ -189,16 +194,16 @@ func (l *Leader) Submit(r *admission.Request, done func([]request.WriteResult, *
 }
 
 // HandleApplied must be called for each applied entry that has a payload, after its block was appended to the history.
-// stateHash is State.GetAttestedHash. observeDelay, unless nil, is called on the scheduling stage.
+// stateHash is State.GetAttestedHash. observeEntry, unless nil, is called on the scheduling stage.
 func (l *Leader) HandleApplied(
 	index, stateHash uint64, entry *enginepb.Entry, result *engine.Result,
-	observeDelay func(now, commitDelay time.Duration),
+	observeEntry func(proposed *enginepb.Entry, commitDelay time.Duration),
 ) {
 	applied := l.copier.CopyEntry(index, stateHash, entry, result)
 	storeBacklog := l.getStoreBacklog()
 	l.postToDispatcher(func(d *dispatcher) {
-		if observeDelay != nil {
-			observeDelay(d.stage.Now(), d.proposals.GetCommitDelay())
+		if observeEntry != nil {
+			observeEntry(d.proposals.GetOldestProposed(), d.proposals.GetCommitDelay())
 		}
 		d.storeBacklog = storeBacklog
 		d.handleApplied(applied)
@@ -211,7 +216,7 @@ func (l *Leader) HandleApplied(
 	}
 	// The gate precedes the reads, so that their replies wait for the confirmation of this entry.
 	l.outputs.HandleApplied(index, stateHash)
-	l.reads.HandleApplied(result.Changes)
+	l.reads.HandleApplied(index, result.Changes)
 	l.deadlocks.HandleApplied()
 	l.logHeldTransaction(result)
 	l.copyHistory()
@@ -225,16 +230,12 @@ func (l *Leader) getStoreBacklog() int {
 // leader of the sender's group.
 func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
 	// The streams need the probes of other groups, and the answers to their own.
-	hasQueries := len(frame.ReadRequests)+len(frame.ReadReplies)+len(frame.DeadlockQueries)+len(frame.DeadlockReplies) > 0
+	hasQueries := len(frame.ReadRequests)+len(frame.ReadReplies)+len(frame.CommitQueries)+len(frame.CommitAnswers)+
+		len(frame.DeadlockQueries)+len(frame.DeadlockReplies) > 0
 	if from.Group != l.config.Self.Group && (leaderChanged || frame.Probe || !hasQueries) {
 		l.postToDispatcher(func(d *dispatcher) { d.receiveFrame(from, frame) })
 	}
-	for _, received := range frame.ReadRequests {
-		l.reads.ReceiveRequest(from, received)
-	}
-	for _, reply := range frame.ReadReplies {
-		l.reads.ReceiveReply(from.Group, reply)
-	}
+	l.reads.ReceiveFrame(from, frame)
 	l.receiveDeadlockMessages(from, frame)
 }
 

@@ -21,6 +21,7 @@ func viewTransaction(t *engine.Transaction) Transaction {
 		Number: t.Number, ID: t.Id, Program: t.Program, Input: t.Input, Record: t.Record,
 		Completion: t.Ending.GetCompletion(), Deployment: t.Deployment,
 		OperationCount: t.OperationCount, CancellationCount: t.CancellationCount, RowBytes: t.GetRowBytes(),
+		NeedsPrepare: t.NeedsPrepare, RemoteReservations: t.RemoteReservations,
 	}
 	switch {
 	case t.IsRunnable():
@@ -166,13 +167,6 @@ func (Reader) ViewReplays(result *engine.Result) iter.Seq2[int, Transaction] {
 				return
 			}
 		}
-	}
-}
-
-// VisitResumedIDs calls visit with the ID of each transaction in result.Resumed.
-func VisitResumedIDs(result *engine.Result, visit func(id string)) {
-	for _, t := range result.Resumed {
-		visit(t.Id)
 	}
 }
 

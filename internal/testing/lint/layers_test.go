@@ -55,14 +55,16 @@ var layers = []struct{ name, imports string }{
 	{"replica/engine", "replica/engine/home replica/engine/participant"},
 	{"replica/read", "replica/engine"},
 	{"replica/stateview", "replica/engine"},
-	{"replica/attestation", "replica/stateview"},
+	{"replica/phases", "replica/stateview"},
+	{"replica/attestation", "replica/phases"},
 	{"replica/leader/*", "replica/attestation"},
 	{"replica/leader/proposals", "replica/leader/*"},
 	{"replica/leader/fetches", "replica/leader/proposals"},
+	{"replica/leader/intents", "replica/leader/proposals"},
 	{"replica/leader/streams", "replica/leader/proposals"},
 	{"replica/leader/steps", "replica/leader/streams"},
 	{"replica/leader/admission", "replica/leader/steps"},
-	{"replica/leader", "replica/read replica/leader/admission replica/leader/fetches"},
+	{"replica/leader", "replica/read replica/leader/admission replica/leader/fetches replica/leader/intents"},
 	{"replica", "replica/leader"},
 
 	// The API and the process. The client runs backups and inspections itself.
