@@ -74,3 +74,6 @@ func (s *State) PreviewChunk(home int, content []byte, visit func(Change)) (last
 	})
 	return lastTimestamp, isComplete
 }
+
+// IsStreamDeferred is [exchange.State.IsStreamDeferred].
+func (s *State) IsStreamDeferred(home int) bool { return s.exchange.IsStreamDeferred(home) }
