@@ -52,7 +52,8 @@
 //     committed.
 //
 // The transaction continues in attestation/fetch_gate.go, leader/fetches/scheduler.go, attestation/replayer.go,
-// attestation/collector.go, engine/home/commit.go and engine/participant/prepare.go, all in internal/replica.
+// attestation/collector.go, leader/intents/decisions.go, engine/home/direct_commit.go and
+// engine/participant/direct_commit.go, all in internal/replica.
 //
 // # Life of a freight contract
 //
@@ -62,8 +63,8 @@
 //   - 4: home; The proof, its match and the step that asks for a quote. A follower replays that step, and the leader then
 //     fetches and verifies the quote.
 //   - 5: home; The reply and the last step. Followers replay and attest while step 6 runs.
-//   - 6: other participants'; Prepare. Each returns a timestamp.
-//   - 7: home; The decision and the timestamps. The home group applies its own effects, and the commit is acknowledged.
+//   - 6: other participants'; The intents on the two accounts, unless the home still has them. Each owner returns its clock.
+//   - 7: home; The decision, which names the intents. The home group applies its own effects, and the commit is acknowledged.
 //   - 8: other participants'; The effects are applied and the rest of the reservation is released.
 //
 // Requests, entries, worker exchanges and fsyncs are all batched. batch_interval spaces the entries under load. A full
@@ -82,10 +83,12 @@
 //     call it verdict.
 //   - deployment: One deployed executable with its programs. A transaction runs on one deployment at a time.
 //   - exclusion: The logged rule that one replica's mismatches on a deployment are ignored.
+//   - floor: The ID below which the intents of one home in one owner have ended.
 //   - held: A transaction that stays open after a failure and takes no step. A held *request* waits for an operator, after
 //     a lost reply or a restore.
 //   - history: A group's outcomes, finished records and message IDs.
 //   - hold: A transaction's granted or waiting request in an owner, such as a reservation, a lock or a wait for a message.
+//   - intent: An owner's logged permission for one home to commit changes of one counter without a prepare.
 //   - mismatch: A replay that differs from the logged execution. The API and metrics call it dissent.
 //   - owner: The group of a counter, map, channel or topic key.
 //   - participant: A group in which a transaction has a hold or an effect.

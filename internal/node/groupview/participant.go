@@ -37,6 +37,9 @@ func DescribeParticipant(group int, participant replica.ParticipantCopy) *repris
 		if hold.Prepared != nil {
 			addBlocker(wait, *hold.Prepared, "prepared")
 		}
+		if len(hold.IntentHomes) > 0 {
+			wait.Description += "; delayed until an answer from " + programtext.FormatGroups(hold.IntentHomes) + ", which may have committed a change of the counter"
+		}
 		for _, holder := range participant.LockHolders {
 			switch {
 			case holder.Transaction == participant.Transaction:

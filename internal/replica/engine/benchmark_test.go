@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 )
 
 var benchmarkSuspendedCount = flag.Int("suspended", 3_000_000, "the number of suspended contracts in BenchmarkApply")
+
+var benchmarkPrepares = flag.Bool("prepares", false, "BenchmarkApply uses no intents")
 
 // The parameters of the standard profile; see docs/performance.md.
 const (
@@ -76,6 +79,9 @@ func newStandardWorkload(tb testing.TB, groupCount, suspendedCount int) *standar
 		state.AttachData(&tableData{})
 	}
 	c.declareReadOnlyFeed()
+	if !*benchmarkPrepares {
+		grantIntentsAtOnce(c)
+	}
 	fundedCount := min(shipperCount, suspendedCount*3/10)
 	w := &standardWorkload{
 		cluster: c, random: random,
@@ -91,6 +97,46 @@ func newStandardWorkload(tb testing.TB, groupCount, suspendedCount int) *standar
 	})
 	c.runUntilIdle()
 	return w
+}
+
+// grantIntentsAtOnce lets each decision of c name intents that reach their owners before its commit. A home reuses an intent for
+// up to entriesPerID entries, and then raises its floors.
+func grantIntentsAtOnce(c *cluster) {
+	const entriesPerID = 12
+	entryCounts, requested := make([]uint64, len(c.states)), make([]map[string]bool, len(c.states))
+	for group, entry := range c.next {
+		entry.ResetsIntents, requested[group] = true, map[string]bool{}
+	}
+	c.manageIntents = func(home int, _ *enginepb.Entry, result *Result) {
+		id, requests := entryCounts[home]/entriesPerID, map[int]*enginepb.IntentRequest{}
+		for _, t := range result.Replays {
+			decision := &enginepb.Decision{Transaction: t.Number, Attesters: 0b111, IntentClock: c.time}
+			for _, address := range c.states[home].AppendIntentAddresses(nil, t) {
+				owner := c.getShardMap().GetOwner(address)
+				if !slices.Contains(decision.IntentGroups, uint32(owner)) {
+					decision.IntentGroups = append(decision.IntentGroups, uint32(owner))
+					decision.IntentIds, decision.IntentSequences = append(decision.IntentIds, id), append(decision.IntentSequences, id)
+				}
+				if requested[home][string(address)] {
+					continue
+				}
+				if requests[owner] == nil {
+					requests[owner] = &enginepb.IntentRequest{Group: uint32(home), Id: id}
+					c.next[owner].IntentRequests = append(c.next[owner].IntentRequests, requests[owner])
+				}
+				requested[home][string(address)], requests[owner].Addresses = true, append(requests[owner].Addresses, bytes.Clone(address))
+			}
+			if t.Ending.GetAwaitsIntents() {
+				c.next[home].Decisions = append(c.next[home].Decisions, decision)
+			}
+		}
+		if entryCounts[home]++; entryCounts[home]%entriesPerID == 0 && len(requested[home]) > 0 {
+			clear(requested[home])
+			for owner := range c.states {
+				c.next[home].IntentFloors = append(c.next[home].IntentFloors, &enginepb.IntentFloor{Group: uint32(owner), Floor: id + 1})
+			}
+		}
+	}
 }
 
 func (w *standardWorkload) runRounds(eventCount int, addEvent func(index int)) {

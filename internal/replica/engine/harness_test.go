@@ -61,8 +61,8 @@ type cluster struct {
 	applyEntry  func(state *State, encoded []byte) *Result
 	// observeResult may be nil.
 	observeResult func(*Result)
-	// intentLeaders is nil, or decides the transactions that await intents.
-	intentLeaders *intentLeaders
+	// manageIntents is nil, or follows each entry and decides the transactions that await intents.
+	manageIntents func(group int, entry *enginepb.Entry, result *Result)
 }
 
 func newCluster(t testing.TB, groupCount int) *cluster {
@@ -198,12 +198,12 @@ func (c *cluster) applyNext(group int) {
 		})
 	}
 	for _, t := range result.Replays {
-		if !c.withholdDecisions && (c.intentLeaders == nil || !t.Ending.GetAwaitsIntents()) {
+		if !c.withholdDecisions && (c.manageIntents == nil || !t.Ending.GetAwaitsIntents()) {
 			next.Decisions = append(next.Decisions, &enginepb.Decision{Transaction: t.Number, Attesters: 0b111})
 		}
 	}
-	if c.intentLeaders != nil {
-		c.intentLeaders.handleResult(group, entry, result)
+	if c.manageIntents != nil {
+		c.manageIntents(group, entry, result)
 	}
 	var block historypb.Block
 	tables.DecodeMessage(result.EncodedBlock, &block)

@@ -46,9 +46,11 @@ type undecidedTransaction struct {
 }
 
 // enableIntents begins a term in each group.
-func (c *cluster) enableIntents(seed uint64) {
-	c.intentLeaders = &intentLeaders{cluster: c, random: rand.New(rand.NewPCG(seed, 7)), leaders: make([]intentLeader, len(c.states))}
-	c.intentLeaders.restartLeaders()
+func (c *cluster) enableIntents(seed uint64) *intentLeaders {
+	l := &intentLeaders{cluster: c, random: rand.New(rand.NewPCG(seed, 7)), leaders: make([]intentLeader, len(c.states))}
+	c.manageIntents = l.handleResult
+	l.restartLeaders()
+	return l
 }
 
 // restartLeaders also follows an import, which begins the IDs anew.

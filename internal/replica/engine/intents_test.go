@@ -172,7 +172,7 @@ func TestRandomCounterStepsUnderIntents(t *testing.T) {
 			c := newCluster(t, 2+g.IntN(3))
 			g.cluster, c.checksInvariants, c.executeStep = c, true, g.drawStep
 			c.observeResult = func(result *Result) { addCommittedChanges(g.counters, &result.Block) }
-			c.enableIntents(seed)
+			l := c.enableIntents(seed)
 			for _, state := range c.states {
 				state.SetAddressHashBits([]int{2, 64}[seed/6%2])
 				if seed%3 == 2 {
@@ -189,7 +189,7 @@ func TestRandomCounterStepsUnderIntents(t *testing.T) {
 				}
 				if c.runRound(); seed%4 == 1 && g.IntN(40) == 0 {
 					c.convertStates(func(*exportpb.Batch) {})
-					c.intentLeaders.restartLeaders()
+					l.restartLeaders()
 					isConverted = true
 				}
 			}
@@ -202,7 +202,6 @@ func TestRandomCounterStepsUnderIntents(t *testing.T) {
 			}
 			c.requireNoLeak()
 			c.requireCounters(g.counters)
-			l := c.intentLeaders
 			t.Logf("%d outcomes, %d direct commits, %d fallbacks, %d refusals", len(c.outcomes), l.directCommitCount, l.fallbackCount, l.refusalCount)
 			if l.directCommitCount == 0 || l.fallbackCount == 0 {
 				t.Errorf("there are %d direct commits and %d fallbacks, expected some of each", l.directCommitCount, l.fallbackCount)
@@ -368,6 +367,9 @@ func TestEndOfAnIntentResumesARead(t *testing.T) {
 	c.startWithOperations(id, &programpb.Operation{Kind: progress.OperationRead, Address: address})
 	c.runUntilIdle()
 	number, _ := c.states[1].FindTransactionNumber(id)
+	if homes := c.states[1].CopyParticipation(TransactionReference{Home: 1, Number: number}).Holds[0].IntentHomes; !slices.Equal(homes, []uint32{0}) {
+		t.Fatalf("the read awaits the homes %v, expected [0]", homes)
+	}
 	for expected := range 2 {
 		if isAnswered := len(c.states[1].FindTransaction(number).Record) > 0; isAnswered != (expected == 1) {
 			t.Fatalf("the read has isAnswered=%t after %d floors", isAnswered, expected)

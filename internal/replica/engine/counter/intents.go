@@ -38,6 +38,16 @@ func (s *State) awaitsRemoteCommits(a *accounts.Account, timestamp int64) bool {
 	return awaitsIntent || awaitsPrepare
 }
 
+// ListAwaitedHomes returns the homes with an intent for which a request with blockingTimestamp on address waits.
+func (s *State) ListAwaitedHomes(address []byte, blockingTimestamp int64) (homes []uint32) {
+	for home := range s.intents.VisitHomes(address) {
+		if s.exchange.MayCommitBy(home, blockingTimestamp) {
+			homes = append(homes, uint32(home))
+		}
+	}
+	return homes
+}
+
 // ResumeIntentWaiters is called when home has answered a barrier or raised its floor.
 func (s *State) ResumeIntentWaiters(home int) {
 	var addresses [][]byte

@@ -40,6 +40,8 @@ type HoldCopy struct {
 	LockHoldCount int
 	// Prepared is the transaction for which a RESERVE or READ waits.
 	Prepared *core.TransactionReference
+	// IntentHomes has the groups with an intent for whose answer to a barrier it waits.
+	IntentHomes []uint32
 }
 
 // CopyParticipation returns a transaction's holds in this group, which may be none.
@@ -71,6 +73,7 @@ func (s *State) explainWaiter(copied *HoldCopy, messageBudget *int) {
 		if transaction, exists := s.accounts.FindPrepared(operation.Address, math.MaxInt64, s.exchange.MayCommitBy); exists {
 			copied.Prepared = new(core.NewTransactionReference(transaction))
 		}
+		copied.IntentHomes = s.counter.ListAwaitedHomes(operation.Address, copied.BlockingTimestamp)
 	case progress.OperationSelect:
 		for _, c := range operation.Cases {
 			listed, hasMore := s.channel.CopyListedMessages(c, messageBudget)
