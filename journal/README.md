@@ -8,6 +8,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 ### Format 7
 
 - [Measuring the phases of a resumption](phases-of-a-resumption.md)
+- [Intents instead of prepares](intents.md)
 
 ### Format 6
 

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -185,9 +187,18 @@ func (l *intentLeaders) checkDirectCommit(home, owner int, commit *enginepb.Grou
 	if commit.Timestamp <= previousChunkClock {
 		l.Fatalf("a commit of group %d at %d follows a chunk with the clock %d", home, commit.Timestamp, previousChunkClock)
 	}
+	var addresses [][]byte
 	for _, effect := range commit.Effects {
-		if !slices.Contains(slices.Collect(l.states[owner].VisitIntentHomes(effect.Address)), home) {
-			l.Fatalf("group %d has committed a change of %q without an intent in group %d", home, effect.Address, owner)
+		addresses = append(addresses, effect.Address)
+	}
+	for _, h := range l.states[owner].holds.PeekParticipation(core.NewReference(home, commit.Transaction)).Holds {
+		if h.Kind != progress.OperationRead {
+			addresses = append(addresses, h.Address)
+		}
+	}
+	for _, address := range addresses {
+		if !slices.Contains(slices.Collect(l.states[owner].VisitIntentHomes(address)), home) {
+			l.Fatalf("group %d has committed a change or a release of %q without an intent in group %d", home, address, owner)
 		}
 	}
 }

@@ -263,33 +263,46 @@ func TestCreditQuotaOfAStreamResetsItsIntents(t *testing.T) {
 	}
 }
 
-// The credits fill several batches and several chunks.
+// The commits of one entry fill several chunks. After a request to the owner, each has a message of its own.
 func TestChunksOfOneEntryPrecedeItsLaterTimestamps(t *testing.T) {
-	const transactionCount, effectCount, counterCount = 400, 30, 3000
-	c, expected := newCluster(t, 2), map[string]int64{}
-	var addresses [][]byte
-	for index := range counterCount {
-		addresses = append(addresses, getCounterAddress(c.findKey(fmt.Sprint("carrier-with-a-long-name-", index), 1)))
-	}
-	for index := range transactionCount {
-		credited := addresses[index*effectCount%counterCount:][:effectCount]
-		c.startCredits(0, 1, 1, credited...)
-		c.next[0].Starts[index].Id = c.findKey(index, 0)
-		for _, address := range credited {
-			expected[string(address)]++
+	const transactionCount, effectCount, counterCount, maxChunkBytes = 400, 30, 3000, 300 << 10
+	for _, hasRequests := range []bool{false, true} {
+		c, expected := newCluster(t, 2), map[string]int64{}
+		var addresses [][]byte
+		for index := range counterCount {
+			addresses = append(addresses, getCounterAddress(c.findKey(fmt.Sprint("carrier-with-a-long-name-", index), 1)))
 		}
+		lastSteps := map[string][]byte{}
+		for index := range transactionCount {
+			credited := addresses[index*effectCount%counterCount:][:effectCount]
+			c.startCredits(0, 1, 1, credited...)
+			start := c.next[0].Starts[index]
+			if start.Id = c.findKey(index, 0); hasRequests {
+				read := &programpb.Operation{Kind: progress.OperationRead, Address: credited[0]}
+				lastSteps[start.Id], start.Step.Progress = start.Step.Progress, wire.Encode(&programpb.Step{Operations: []*programpb.Operation{read}})
+			}
+			for _, address := range credited {
+				expected[string(address)]++
+			}
+		}
+		c.executeStep = func(t *home.Transaction) []byte { return lastSteps[t.Id] }
+		checker := &intentLeaders{cluster: c, leaders: make([]intentLeader, 2), lastChunks: map[[2]int][2]int64{}}
+		c.applyEntry = func(state *State, encoded []byte) *Result {
+			result := applyEncoded(state, encoded)
+			checker.checkResult(state.GetGroup(), result)
+			for sequence := range state.GetStream(1).LastSent + 1 {
+				if byteCount := len(state.GetChunk(1, sequence)); byteCount > maxChunkBytes {
+					t.Fatalf("a chunk has %d bytes, expected at most %d", byteCount, maxChunkBytes)
+				}
+			}
+			return result
+		}
+		c.runUnderIntents(addresses...)
+		if checker.directCommitCount != transactionCount {
+			t.Fatalf("there are %d direct commits, expected %d", checker.directCommitCount, transactionCount)
+		}
+		c.requireCounters(expected)
 	}
-	checker := &intentLeaders{cluster: c, leaders: make([]intentLeader, 2), lastChunks: map[[2]int][2]int64{}}
-	c.applyEntry = func(state *State, encoded []byte) *Result {
-		result := applyEncoded(state, encoded)
-		checker.checkResult(state.GetGroup(), result)
-		return result
-	}
-	c.runUnderIntents(addresses...)
-	if chunkCount := c.states[0].GetStream(1).LastSent; checker.directCommitCount != transactionCount || chunkCount < 2 {
-		t.Fatalf("there are %d direct commits in %d chunks, expected %d in several", checker.directCommitCount, chunkCount, transactionCount)
-	}
-	c.requireCounters(expected)
 }
 
 func TestOwnerRefusesIntentsBeyondItsRowLimit(t *testing.T) {
