@@ -33,7 +33,7 @@ func (f *fixture) requireEmptyBudgets() {
 func TestReadsOfUnavailableGroupDelayNoOthers(t *testing.T) {
 	for name, blockGroup := range map[string]func(*fakeGroup){
 		"no leader": func(g *fakeGroup) { g.hasLeader = false },
-		"no answer": (*fakeGroup).prepareTransaction,
+		"no answer": func(g *fakeGroup) { g.isSilent = true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -53,7 +53,7 @@ func TestSharedLogEqualsACopyOfTheChangesPerSample(t *testing.T) {
 				logs.recordChanges(changes, open[0].clock)
 				private := open[random.IntN(len(open))]
 				timestamp := private.clock + random.Int64N(clock-private.clock+2)
-				actual, expected := private.getValueAt(timestamp), private.computeValueAt(timestamp)
+				actual, expected := private.getValue(private.getChangeAt(timestamp)), private.computeValueAt(timestamp)
 				if !bytes.Equal(actual, expected) {
 					t.Fatalf("step %d: %q has %v at %d, expected %v", step, address, actual, timestamp, expected)
 				}
@@ -73,23 +73,20 @@ func TestDamagedSampleIsNotReturned(t *testing.T) {
 	opened.value[0]++
 	defer func() {
 		if err, _ := recover().(error); !errors.Is(err, platform.ErrDamagedMemory) {
-			t.Errorf("getValueAt ends with %v, expected ErrDamagedMemory", err)
+			t.Errorf("getValue ends with %v, expected ErrDamagedMemory", err)
 		}
 	}()
-	opened.getValueAt(1)
+	opened.getValue(opened.getChangeAt(1))
 }
 
-// BenchmarkEntryWithOpenReads measures an entry with 100 changes of an account whose reads all wait for a prepare.
+// BenchmarkEntryWithOpenReads measures an entry with 100 changes of an account whose reads all wait for a home.
 func BenchmarkEntryWithOpenReads(b *testing.B) {
 	for _, readCount := range []uint64{1, 100, 10_000} {
 		b.Run(fmt.Sprint(readCount), func(b *testing.B) {
-			g := &newFixture(b).groups[0]
-			for id := range readCount {
-				g.server.ReceiveRequest(platform.NodeID{}, &peerpb.ReadRequest{Id: id, Addresses: accounts[:1]})
-			}
+			g := newFixture(b).owner
 			g.prepareTransaction()
 			for id := range readCount {
-				g.server.ReceiveRequest(platform.NodeID{}, &peerpb.ReadRequest{Id: id, Timestamp: g.clock})
+				g.server.receiveRequest(platform.NodeID{}, &peerpb.ReadRequest{Id: id, Addresses: accounts[:1]})
 			}
 			changes := make([]engine.Change, 100)
 			for b.Loop() {
@@ -97,7 +94,7 @@ func BenchmarkEntryWithOpenReads(b *testing.B) {
 					g.clock++
 					changes[index] = engine.Change{Address: accounts[0], Timestamp: g.clock, Delta: 1}
 				}
-				g.server.HandleApplied(changes)
+				g.applyEntry(changes...)
 			}
 		})
 	}

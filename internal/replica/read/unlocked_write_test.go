@@ -25,13 +25,13 @@ func TestReadsAndExportsOrderUnlockedWritesByTimestampAndWriter(t *testing.T) {
 	for timestamp, expected := range map[int64]string{10: "c", 19: "c", 20: "f", 29: "f", 30: "h"} {
 		logs := newChangeLogs()
 		opened := logs.openSample(address, []byte("c"))
-		export := &valueExport{scan: &datastore.Scan{}, session: &readSession{timestamp: timestamp}}
+		export := &valueExport{scan: &datastore.Scan{}, session: &readSession{closesAtReply: true}}
 		for _, changes := range entries {
 			logs.recordChanges(changes, 10)
 			export.recordChanges(changes)
 		}
-		export.handleReply(&peerpb.ReadReply{})
-		readValue, exportedValue := opened.getValueAt(timestamp), export.changed[keyspace.GetShard(address)][string(address)]
+		export.handleReply(&peerpb.ReadReply{Timestamp: timestamp})
+		readValue, exportedValue := opened.getValue(opened.getChangeAt(timestamp)), export.changed[keyspace.GetShard(address)][string(address)]
 		if string(readValue) != expected || string(exportedValue) != expected {
 			t.Errorf("at %d, the read returns %q and the export %q, expected %q", timestamp, readValue, exportedValue, expected)
 		}

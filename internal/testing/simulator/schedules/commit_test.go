@@ -3,14 +3,11 @@ package schedules
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
@@ -138,69 +135,6 @@ func TestTerminationOvertakesAnswerToReservation(t *testing.T) {
 			s.require(len(outcome.Audit.Record) == 0 && !outcome.ReleasePending && countHolders() == 0, "the late grant has an effect: {%v}", outcome)
 			s.requireOutcome(s.startScript(payeeGroup, newTransfer(accounts[0], accounts[1], 100)), committed)
 			s.requireBalances(accounts, 0, 105)
-		})
-	}
-}
-
-func TestReadWaitsForCommitThatOneGroupHasNotApplied(t *testing.T) {
-	runSchedule(t, "", threeGroups, func(s *scenario) {
-		accounts := s.createTransferAccounts()
-		coordinator := s.GetGroup(payerGroup)[0]
-
-		// The commit is acknowledged and the payer is debited, but the payee's group is only prepared.
-		id := s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 30))
-		s.injectAtEntry(&s.Hooks.OnCommit, payeeGroup, hasPrepare, func(*simulator.Node) { s.dropChunks(homeGroup, payeeGroup) })
-		s.requireOutcome(id, committed)
-		s.requireBalances(accounts[:1], 70)
-
-		failed := s.waitForRead(s.readOnce(coordinator, accounts[1]))
-		s.require(failed.err.GetCode() == reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE && strings.Contains(failed.err.Message, "verdict of group 0"),
-			"a read of the payee ends with %+v", failed)
-
-		waiting := s.readOnce(coordinator, accounts...)
-		s.World.RunFor(settleTime)
-		s.require(!waiting.isDone, "the read does not wait: %+v", waiting)
-		s.World.SetMessageFilter(nil)
-		s.require(slices.Equal(s.waitForRead(waiting).balances, []int64{70, 35}), "the read ends with %+v", waiting)
-	})
-}
-
-func TestCommitBetweenSamplesOfOneRead(t *testing.T) {
-	for name, test := range map[string]struct {
-		isHeld   func(simulation.Message) bool
-		expected []int64
-	}{
-		// The payer's group samples before the transfer, and the payee's afterwards and with the higher clock.
-		"second sample is late": {func(message simulation.Message) bool {
-			return message.To.Group == payeeGroup && len(decodeFrame(message).ReadRequests) > 0
-		}, []int64{70, 35}},
-		// Both have sampled, and the payee's group learns the timestamp only after the transfer.
-		"completion is late": {func(message simulation.Message) bool {
-			requests := decodeFrame(message).ReadRequests
-			return message.To.Group == payeeGroup && len(requests) > 0 && len(requests[0].Addresses) == 0
-		}, []int64{100, 5}},
-	} {
-		runSchedule(t, name, threeGroups, func(s *scenario) {
-			accounts := s.createTransferAccounts()
-			var held []simulation.Message
-			s.World.SetMessageFilter(func(message simulation.Message) bool {
-				if test.isHeld(message) {
-					held = append(held, message)
-				}
-				return !test.isHeld(message)
-			})
-			racing := s.readOnce(s.WaitForLeader(homeGroup), accounts...)
-			s.World.RunFor(settleTime)
-			s.requireOutcome(s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 30)), committed)
-			s.World.RunFor(settleTime)
-			held = slices.CompactFunc(held, func(first, second simulation.Message) bool { // The relay layer repeats the segment.
-				return decodeFrame(first).Packet.Sequence == decodeFrame(second).Packet.Sequence
-			})
-			s.require(len(held) == 1 && !racing.isDone, "%d requests are held, and the read is %+v", len(held), racing)
-
-			s.World.SetMessageFilter(nil)
-			s.World.Deliver(held[0])
-			s.require(slices.Equal(s.waitForRead(racing).balances, test.expected), "the read ends with %+v, expected %v", racing, test.expected)
 		})
 	}
 }

@@ -20,7 +20,8 @@
 //
 // # Reads see committed snapshots
 //
-//   - Scripted schedules: TestReadWaitsForCommitThatOneGroupHasNotApplied, TestCommitBetweenSamplesOfOneRead,
+//   - Scripted schedules: TestReadIncludesCommitThatOneGroupHasNotApplied, TestReadWaitsForSilentHome,
+//     TestCommitBetweenSamplesOfOneRead, TestReadsRaceWithCommits,
 //     TestPausedLeaderWakesAfterSuccessorCommitted, TestDeadlinePassesWhileParticipantIsPreparedAndDown.
 //   - Other tests: TestDeposedLeaderServesNoRead in consensus.
 //   - Simulator checks: read, money, lock.

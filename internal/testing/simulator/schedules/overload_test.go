@@ -214,11 +214,11 @@ func TestFailingReadsLeaveNoSessionsInOtherGroups(t *testing.T) {
 		// Group 1 refuses each attempt at once. A session that stayed open in group 0 would collect every change.
 		sessionIDs, openCount, peakCount := map[uint64]bool{}, 0, 0
 		s.World.SetMessageFilter(func(message simulation.Message) bool {
-			for _, reply := range decodeFrame(message).ReadReplies {
-				if message.From.Group == 0 && reply.Failure == "" {
-					sessionIDs[reply.Id] = true
+			for _, request := range decodeFrame(message).ReadRequests {
+				if message.To.Group == 0 && len(request.Addresses) > 0 && !sessionIDs[request.Id] {
+					sessionIDs[request.Id] = true
 					openCount++
-				} else if message.From.Group == 0 && sessionIDs[reply.Id] {
+				} else if message.To.Group == 0 && request.Timestamp < 0 && sessionIDs[request.Id] {
 					openCount--
 				}
 			}
