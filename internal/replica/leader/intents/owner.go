@@ -13,6 +13,8 @@ const (
 	reuseTimeout = 50 * time.Millisecond
 	// probeDelay is the time without a commit after which a hot counter is renewed, to learn whether its owner answers.
 	probeDelay = reuseTimeout / 2
+	// Every ID is overdue after one to two agingInterval, so that an owner can refuse the renewal of a hot counter.
+	agingInterval = 100 * time.Millisecond
 	// answerTimeout is the age at which an unanswered request counts as refused.
 	answerTimeout = 400 * time.Millisecond
 
@@ -30,11 +32,16 @@ type owner struct {
 	counterList []*counter
 	// floor is the highest that is applied or queued for the log. It is at most nextID.
 	floor, nextID uint64
-	// overdueFloor is above the IDs of all forgotten counters.
+	// The intents below overdueFloor must end as soon as the needed ones among them are renewed.
 	overdueFloor uint64
+	// agingID was nextID at agingTime.
+	agingID   uint64
+	agingTime time.Duration
 	// unanswered is in order of ID. The requests from sentCount on wait for the next flush.
 	unanswered []*request
 	sentCount  int
+	// open is the last of them if it has never been sent, or nil. An answer would also grant an address that is added later.
+	open *request
 	// waiters holds the transactions whose decision waits for an answer of the group.
 	waiters []*transaction
 
@@ -116,16 +123,13 @@ func (o *owner) requestIntent(c *counter, now time.Duration) {
 	if c.awaitsAnswer() {
 		return
 	}
-	var open *request
-	if len(o.unanswered) > o.sentCount {
-		open = o.unanswered[len(o.unanswered)-1]
-	}
+	open := o.open
 	if open == nil || len(open.counters) == maxRequestAddresses || open.message.Id < o.floor {
 		if len(o.unanswered) == maxUnansweredRequests {
 			return
 		}
 		open = &request{message: enginepb.IntentRequest{Id: o.nextID}, sendTime: now}
-		o.unanswered, o.nextID = append(o.unanswered, open), o.nextID+1
+		o.open, o.unanswered, o.nextID = open, append(o.unanswered, open), o.nextID+1
 	}
 	open.message.Addresses, open.counters = append(open.message.Addresses, c.address), append(open.counters, c)
 	c.requestedID, c.requestTime, c.isPending = open.message.Id, now, true
@@ -136,7 +140,7 @@ func (o *owner) takeUnsentRequests() (messages []*enginepb.IntentRequest) {
 	for _, unsent := range o.unanswered[o.sentCount:] {
 		messages = append(messages, &unsent.message)
 	}
-	o.sentCount = len(o.unanswered)
+	o.open, o.sentCount = nil, len(o.unanswered)
 	return messages
 }
 
@@ -166,6 +170,9 @@ func (o *owner) removeRequest(position int) (removed *request) {
 	o.unanswered = slices.Delete(o.unanswered, position, position+1)
 	if position < o.sentCount {
 		o.sentCount--
+	}
+	if removed == o.open {
+		o.open = nil
 	}
 	return removed
 }
@@ -203,8 +210,11 @@ func (c *counter) isProbeAnswered() bool {
 	return c.requestTime > c.commitTime && !c.isPending && !c.isSilent
 }
 
-// renewIntents requests a higher ID for each needed intent that keeps an overdue one alive, and probes the idle hot counters.
+// renewIntents requests a higher ID for each needed intent below overdueFloor, and probes the idle hot counters.
 func (o *owner) renewIntents(now time.Duration) {
+	if now-o.agingTime >= agingInterval {
+		o.overdueFloor, o.agingID, o.agingTime = max(o.overdueFloor, o.agingID), o.nextID, now
+	}
 	for _, c := range o.counterList {
 		id, isNeeded := c.getNeededID()
 		if isNeeded && (id < o.overdueFloor || c.isHot && now-c.commitTime >= probeDelay && !c.isProbeAnswered()) {
