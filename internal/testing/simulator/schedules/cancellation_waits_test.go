@@ -17,7 +17,7 @@ import (
 // prepareCredit leaves a credit prepared on an empty account and on a tally of group 0, until the message filter is reset.
 // It returns the instructions that wait for the outcome.
 func (s *scenario) prepareCredit() (blocked map[string]script.Instruction) {
-	payer, payee, credit := s.createAccount(1, 100), s.newName("payee", 0), s.newTallyCredit(0)
+	payer, payee, credit := s.createAccount(1, 100), s.newName("payee", 0), s.newPreparedCredit(0)
 	s.dropChunks(0, 1)
 	s.startScript(1, newTransfer(payer, payee, 30), credit)
 	s.World.RunFor(settleTime)

@@ -25,6 +25,8 @@ var (
 	hasCommit   = hasGroupMessage(enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_COMMIT)
 )
 
+func hasStep(entry *enginepb.Entry) bool { return len(entry.Steps) > 0 }
+
 // createTransferAccounts returns a payer with 100 and a payee with 5.
 func (s *scenario) createTransferAccounts() []string {
 	accounts := []string{s.createAccount(payerGroup, 100), s.createAccount(payeeGroup, 5)}
@@ -42,20 +44,30 @@ func (s *scenario) failGroup(group int, losesMajority bool) (stopped []*simulato
 	return stopped
 }
 
+// newPreparedCredit returns a credit in group that is too large for an intent, so all participants of its transaction prepare.
+func (s *scenario) newPreparedCredit(group int) script.Instruction {
+	return script.Instruction{Kind: script.KindAddTally, Key: s.newName("tally", group), Amount: 1 << 50}
+}
+
 func TestGroupFailsInEachPhaseOfCommit(t *testing.T) {
 	for _, phase := range []struct {
-		name    string
-		group   int
-		matches func(*enginepb.Entry) bool
+		name       string
+		group      int
+		matches    func(*enginepb.Entry) bool
+		isPrepared bool
 	}{
-		{"start", homeGroup, func(entry *enginepb.Entry) bool { return len(entry.Starts) > 0 }},
-		{"reservation", payerGroup, hasRequest},
-		{"answer", homeGroup, hasAnswer},
-		{"last step", homeGroup, func(entry *enginepb.Entry) bool { return len(entry.Steps) > 0 }},
-		{"prepare", payerGroup, hasPrepare},
-		{"prepared", homeGroup, hasPrepared},
-		{"verdict", homeGroup, hasDecision},
-		{"commit", payerGroup, hasCommit},
+		{"start", homeGroup, func(entry *enginepb.Entry) bool { return len(entry.Starts) > 0 }, false},
+		{"reservation", payerGroup, hasRequest, false},
+		{"answer", homeGroup, hasAnswer, false},
+		{"last step", homeGroup, hasStep, false},
+		{"intent", payerGroup, hasIntentRequest, false},
+		{"verdict", homeGroup, hasDecision, false},
+		{"direct commit", payerGroup, hasDirectCommit, false},
+		{"last step before a prepare", homeGroup, hasStep, true},
+		{"prepare", payerGroup, hasPrepare, true},
+		{"prepared", homeGroup, hasPrepared, true},
+		{"verdict beside a prepare", homeGroup, hasDecision, true},
+		{"commit", payerGroup, hasCommit, true},
 	} {
 		for _, failingGroup := range []int{homeGroup, payerGroup} {
 			for variant := range 4 {
@@ -63,7 +75,11 @@ func TestGroupFailsInEachPhaseOfCommit(t *testing.T) {
 				name := fmt.Sprintf("%s, committed %t, group %d, loses majority %t", phase.name, isCommitted, failingGroup, losesMajority)
 				runSchedule(t, name, threeGroups, func(s *scenario) {
 					accounts := s.createTransferAccounts()
-					id := s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 30))
+					instructions := []script.Instruction{newTransfer(accounts[0], accounts[1], 30)}
+					if phase.isPrepared {
+						instructions = append(instructions, s.newPreparedCredit(payerGroup))
+					}
+					id := s.startScript(homeGroup, instructions...)
 
 					// The group fails when the entry of the phase is proposed, or when it is committed.
 					hook := &s.Hooks.OnProposal
@@ -95,7 +111,7 @@ func TestGroupFailsInEachPhaseOfCommit(t *testing.T) {
 func TestDeadlinePassesWhileParticipantIsPreparedAndDown(t *testing.T) {
 	runSchedule(t, "", threeGroups, func(s *scenario) {
 		accounts, id := s.createTransferAccounts(), s.newName("transfer", homeGroup)
-		s.Start(id, script.ProgramName, newScript(newTransfer(accounts[0], accounts[1], 30)), time.Second)
+		s.Start(id, script.ProgramName, newScript(newTransfer(accounts[0], accounts[1], 30), s.newPreparedCredit(payerGroup)), time.Second)
 
 		// The payer's group prepares, and fails before it can say so. The home aborts without its release.
 		var stopped []*simulator.Node

@@ -89,7 +89,7 @@ func TestPowerCutOfWholeClusterDuringCommit(t *testing.T) {
 	runSchedule(t, "", threeGroups, func(s *scenario) {
 		accounts := s.createTransferAccounts()
 		id := s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 30))
-		s.injectAtEntry(&s.Hooks.OnProposal, payerGroup, hasCommit, func(*simulator.Node) {
+		s.injectAtEntry(&s.Hooks.OnProposal, payerGroup, hasDirectCommit, func(*simulator.Node) {
 			for _, node := range s.ListNodes() {
 				node.LosePower()
 			}

@@ -233,3 +233,42 @@ func TestCommitFollowsAReadThatHasMissedItsIntent(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeCreditEndsTheIntentOfAHotCounter(t *testing.T) {
+	runSchedule(t, "", threeGroups, func(s *scenario) {
+		credit := s.newCredit()
+		defer s.repeatCredit(credit)()
+		credit.Amount = 1 << 62
+		id := s.startScript(payerGroup, credit)
+		s.require(s.World.RunUntil(s.newOutcomeCondition([]string{id}), 2*settleTime), "the large credit waits for the intent")
+		s.requireOutcome(id, committed)
+	})
+}
+
+func TestReservationWaitsForAReportedCredit(t *testing.T) {
+	runSchedule(t, "", threeGroups, func(s *scenario) {
+		accounts := s.createTransferAccounts()
+		s.dropChunks(homeGroup, payeeGroup)
+		s.requireOutcome(s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 30)), committed)
+		id := s.startScript(payeeGroup, newTransfer(accounts[1], accounts[0], 35))
+		s.World.RunFor(settleTime)
+		s.World.SetMessageFilter(nil)
+		s.requireOutcome(id, committed)
+		s.requireBalances(accounts, 105, 0)
+	})
+}
+
+func TestHotCounterMovesBetweenItsCommits(t *testing.T) {
+	runSchedule(t, "", threeGroups, func(s *scenario) {
+		credit := s.newCredit()
+		stop := s.repeatCredit(credit)
+		s.beginMove(payerGroup, credit.Key)
+		s.waitForMove(payerGroup, credit.Key)
+		s.World.RunFor(settleTime)
+		s.require(s.Checker.GetState(payeeGroup).GetIntentCount() == 0 && s.Checker.GetState(payerGroup).GetIntentCount() > 0,
+			"the intent has not followed its counter")
+		for _, id := range stop() {
+			s.requireOutcome(id, committed)
+		}
+	})
+}

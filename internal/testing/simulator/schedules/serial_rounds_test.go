@@ -85,7 +85,7 @@ func TestSerialRoundsOfAContractUnderLoad(t *testing.T) {
 	for name, test := range map[string]struct {
 		groupCount                      int
 		maxRoundTripCount, maxSyncCount float64
-	}{"one group": {1, 6.7, 6.7}, "two groups": {2, 9.7, 8.7}} {
+	}{"one group": {1, 6.7, 6.7}, "two groups": {2, 6.7, 6.7}} {
 		runSchedule(t, name, simulator.Options{GroupCount: test.groupCount}, func(s *scenario) {
 			s.World.SetTiming(simulation.Timing{})
 			baseline := s.measureContracts(0, 0)
