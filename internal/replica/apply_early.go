@@ -25,7 +25,7 @@ var earlyFields = func() (isListed [256]bool) {
 		"format_version", "schema_fingerprint", "time", "latest_time", "elapsed_time", "minimum_clock", "random_seed",
 		"control_allowance", "deferred_deadlines", "backlog_allowance", "audit", "audited_ids", "fetch_attesters", "acknowledgments", "barrier_groups", "archive_epoch", "archive_cut_time",
 		"chunks", "starts", "start_checks", "resolved_scheduled_starts", "messages", "cancellations", "steps",
-		"follows_move", "handover_updates", "fetch_claims", "fetch_updates", "fetch_replies", "decisions",
+		"follows_move", "handover_updates", "fetch_claims", "fetch_updates", "fetch_replies", "decisions", "intent_requests", "intent_floors",
 	} {
 		isListed[fields.ByName(name).Number()] = true
 	}

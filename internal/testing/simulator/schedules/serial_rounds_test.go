@@ -37,14 +37,15 @@ func (s *scenario) setRoundTrips(roundTrip time.Duration) {
 }
 
 // measureContracts returns the mean time from a proof to the streamed outcome, without that in the endpoint, beside 1,000
-// other transactions per second. Each contract fetches a quote, and pays an account of the last group.
+// other transactions per second. Each contract fetches a quote, and pays its own account of the last group.
 func (s *scenario) measureContracts(roundTrip, syncDelay time.Duration) time.Duration {
 	const contractCount, startsPerContract = 20, 20
 	ids := make([]string, contractCount)
 	for index := range ids {
 		id := s.newName("contract", 0)
 		ids[index] = id
-		s.Start(id, script.ProgramName, newScript(newReceive(id), newPayment(script.ReadOnlyEndpoint, 0), s.newTallyCredit(s.GetGroupCount()-1)), 0)
+		credit := script.Instruction{Kind: script.KindAddTally, Key: s.newName("tally", s.GetGroupCount()-1), Amount: 1}
+		s.Start(id, script.ProgramName, newScript(newReceive(id), newPayment(script.ReadOnlyEndpoint, 0), credit), 0)
 	}
 	s.setRoundTrips(roundTrip)
 	s.setLogDelays(syncDelay)
