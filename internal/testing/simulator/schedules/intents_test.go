@@ -272,3 +272,14 @@ func TestHotCounterMovesBetweenItsCommits(t *testing.T) {
 		}
 	})
 }
+
+// The request to the home is late, so the answer alone must make it cut before the decision.
+func TestAnswerFromALaterEpochMakesItsHomeCut(t *testing.T) {
+	runSchedule(t, "", threeGroups, func(s *scenario) {
+		backup := s.BeginBackup(func(group int) time.Duration { return time.Duration(payeeGroup-group) * time.Second })
+		s.runUntil("the owner has cut", func() bool { return backup.Cuts[payeeGroup] != nil })
+		s.requireOutcome(s.startScript(homeGroup, s.newCredit()), committed)
+		s.require(backup.Cuts[homeGroup] == nil, "the home has got its request")
+		s.waitForCheckpoints(backup)
+	})
+}

@@ -6,6 +6,21 @@ type bug struct{ name, path, original, replacement string }
 // scriptedTest is a test in a package under internal/.
 type scriptedTest struct{ packagePath, name string }
 
+// testedBug has a zero test if a random schedule catches the bug.
+type testedBug struct {
+	bug
+	test scriptedTest
+}
+
+func addBugs(added []testedBug) {
+	for _, planted := range added {
+		bugs = append(bugs, planted.bug)
+		if planted.test.name != "" {
+			scriptedTests[planted.name] = planted.test
+		}
+	}
+}
+
 const schedules, disasters = "testing/simulator/schedules", "testing/simulator/disasters"
 
 // testKit has the scenarios with releases of different types, which the simulated programs lack.

@@ -8,11 +8,7 @@ func init() {
 		pendingCommits                  = "replica/engine/pending_commits.go"
 	)
 	race := scriptedTest{schedules, "TestReadsRaceWithCommits"}
-	for _, planted := range []struct {
-		bug
-		// test is zero if a random schedule catches the bug.
-		test scriptedTest
-	}{
+	addBugs([]testedBug{
 		{bug{"read-without-read-index", leadership, "s.config.ReadIndex(func(err error) { done(err == nil) })", "done(true)"}, scriptedTest{}},
 		{bug{"read-does-not-raise-clock", leadership, "s.config.RaiseClock(timestamp, done)", "s.config.RaiseClock(0, done)"}, race},
 		{bug{"read-misses-committed-entry", leadership, "commitIndex > s.appliedIndex", "false"}, race},
@@ -44,10 +40,5 @@ func init() {
 			scriptedTest{"replica/read", "TestDeposedOrUnconfirmedOwnerReturnsNoValue"}},
 		{bug{"home-answers-unconfirmed", answer, "if isConfirmed {", "if true {"},
 			scriptedTest{"replica/read", "TestDeposedOrUnconfirmedHomeDoesNotAnswer"}},
-	} {
-		bugs = append(bugs, planted.bug)
-		if planted.test.name != "" {
-			scriptedTests[planted.name] = planted.test
-		}
-	}
+	})
 }
