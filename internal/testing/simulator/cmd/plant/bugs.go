@@ -6,6 +6,21 @@ type bug struct{ name, path, original, replacement string }
 // scriptedTest is a test in a package under internal/.
 type scriptedTest struct{ packagePath, name string }
 
+// testedBug has a zero test if a random schedule catches the bug.
+type testedBug struct {
+	bug
+	test scriptedTest
+}
+
+func addBugs(added []testedBug) {
+	for _, planted := range added {
+		bugs = append(bugs, planted.bug)
+		if planted.test.name != "" {
+			scriptedTests[planted.name] = planted.test
+		}
+	}
+}
+
 const schedules, disasters = "testing/simulator/schedules", "testing/simulator/disasters"
 
 // testKit has the scenarios with releases of different types, which the simulated programs lack.
@@ -217,7 +232,7 @@ var bugs = []bug{
 	{"move-keeps-participants", "replica/engine/home/shard.go", "t.Participants = m.updateParticipants(t.Participants)", ""},
 	{"precopy-without-withdrawal", "replica/engine/handover/source.go", "s.sendWithdrawals()", ""},
 	{"precopy-reserves-late", "replica/engine/move_commit.go", ".Reserved += sum.Amount", ""},
-	{"precopy-keeps-participant", "replica/engine/home/shard.go", "t.addParticipant(int(move.Target))", ""},
+	{"precopy-keeps-participant", "replica/engine/home/shard.go", "t.insertParticipant(int(move.Target))", ""},
 	{"precopy-visible-after-load", "replica/engine/shardmap.go", "s.handover.HidePrecopiedTransactions()", ""},
 	{"precopy-without-vote", "replica/engine/handover/phases.go", "!s.arePrecopiedTransactionsFrozen()", "false"},
 	{"move-restarts-topic-wait", "replica/engine/channel/shard.go", "if inherited.StartTime == 0 {", "if true {"},
@@ -337,18 +352,6 @@ var bugs = []bug{
 	{"finish-read-before-queued-entries", "consensus/client_read.go",
 		"c.node.deliverCallback(func(c *Client) { c.reads.finishCalls(callCount, err) })",
 		"c.stage.After(0, func() { c.reads.finishCalls(callCount, err) })"},
-	{"skip-first-wait-of-read", "replica/read/server.go",
-		"for ; session.clearCount < len(session.addresses);",
-		"for ; session.phase != readOpening && session.clearCount < len(session.addresses);"},
-	{"skip-second-wait-of-read", "replica/read/server.go",
-		"for ; session.clearCount < len(session.addresses);",
-		"for ; session.phase == readOpening && session.clearCount < len(session.addresses);"},
-	{"read-ignores-clocks-of-homes", "replica/read/home_clocks.go", "max(round.maxClock, reply.Clock)", "0"},
-	{"read-does-not-raise-clock", "replica/read/server.go",
-		"s.beginWait(session, readCompleting, timestamp)",
-		"s.beginWait(session, readCompleting, min(timestamp, s.config.State.GetClock()))"},
-	{"read-without-read-index", "replica/read/server.go",
-		"s.config.ReadIndex(func(err error) {", "func(done func(error)) { done(nil) }(func(err error) {"},
 	{"lookup-without-read-index", "replica/leadership.go",
 		"l.consensus.ReadIndex(func(err error) {", "func(done func(error)) { done(nil) }(func(err error) {"},
 	{"resend-claimed-fetch", "replica/leader/fetches/handover.go", "Status: platform.FetchLost,", "Status: platform.FetchNotSent,"},
@@ -434,8 +437,8 @@ var bugs = []bug{
 		"max(t.Ending.Timestamp, s.Root.Clock+1)",
 		"max(t.Ending.Timestamp, s.Root.Clock)"},
 	{"unchecked-home-commit", "replica/engine/home/commit.go",
-		"} else if failure != nil {",
-		"} else if false {"},
+		"failure, isWaiting := s.participant.CheckLocal(&t.local)",
+		"failure, isWaiting := s.participant.CheckLocal(&t.local)\nfailure = nil"},
 	{"abort-consumes-message", "replica/engine/participant/request.go",
 		"ReleaseHold(p, h, committed)",
 		"ReleaseHold(p, h, true)"},
@@ -455,8 +458,8 @@ var bugs = []bug{
 		"-a.PreparedCredit {",
 		" {"},
 	{"reserve-without-waiting", "replica/engine/counter/request.go",
-		"isBlocked || s.awaitsUndecided(h, h.Amount-(a.Amount-a.Reserved)) {",
-		"isBlocked && h.Kind != progress.OperationReserve {"},
+		"s.awaitsRemoteCommits(a, blockingTimestamp) || s.awaitsUndecided(h, h.Amount-(a.Amount-a.Reserved)) {",
+		"s.awaitsRemoteCommits(a, blockingTimestamp) && h.Kind != progress.OperationReserve {"},
 	{"drop-rest-of-wake-up", "replica/engine/channel/matching.go",
 		"if visitCount == visitLimit {",
 		"if visitCount == visitLimit {\nbreak\n} else if false {"},
