@@ -270,14 +270,6 @@ func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
 	return s.children.GetScheduledStart(sequence)
 }
 
-// IsKeyQuarantined is [participant.State.IsKeyQuarantined].
-func (s *State) IsKeyQuarantined(address []byte) bool { return s.participant.IsKeyQuarantined(address) }
-
-// FindQuarantinedKey is [participant.State.FindQuarantinedKey].
-func (s *State) FindQuarantinedKey(prefix []byte) (least []byte) {
-	return s.participant.FindQuarantinedKey(prefix)
-}
-
 // CopyParticipation is [participant.State.CopyParticipation].
 func (s *State) CopyParticipation(transaction core.TransactionReference) participant.ParticipationCopy {
 	return s.participant.CopyParticipation(transaction)
@@ -327,11 +319,6 @@ func (s *State) GetCancelStatus(id string) (status home.CancelStatus, isOpen boo
 // GetIdempotencyKey is [home.State.GetIdempotencyKey].
 func (s *State) GetIdempotencyKey(t *home.Transaction, pending *enginepb.PendingOperation) string {
 	return s.home.GetIdempotencyKey(t, pending)
-}
-
-// PredatesAllowAbort is [catalog.State.PredatesAllowAbort].
-func (s *State) PredatesAllowAbort(deployment uint32) bool {
-	return s.catalog.PredatesAllowAbort(deployment)
 }
 
 // IsProtected is [home.State.IsProtected].

@@ -254,9 +254,6 @@ func (c *Coordinator) ReceiveReply(group int, reply *peerpb.ReadReply) {
 	switch {
 	case part == nil || part.reply != nil:
 		// A reply stays valid if its session fails afterwards.
-	case reply.IsDataLoss:
-		c.closeSessions(pending)
-		pending.done(nil, request.NewError(request.DataLoss, "%s", reply.Failure))
 	case reply.IsFinal:
 		c.closeSessions(pending)
 		pending.done(nil, request.NewError(request.InvalidArgument, "keys: %s", reply.Failure))

@@ -52,7 +52,6 @@ type fakeGroup struct {
 
 	hasLeader, isDeposed, isSilent         bool
 	probeCount, readIndexCount, queryCount int
-	isQuarantined                          bool
 }
 
 func (g *fakeGroup) GetTime() int64                         { return g.logTime }
@@ -88,15 +87,6 @@ func (g *fakeGroup) PreviewChunk(_ int, content []byte, visit func(engine.Change
 		visit(change)
 	}
 	return change.Timestamp, isComplete
-}
-
-func (g *fakeGroup) IsKeyQuarantined([]byte) bool { return g.isQuarantined }
-
-func (g *fakeGroup) FindQuarantinedKey([]byte) []byte {
-	if g.isQuarantined {
-		return accounts[g.server.config.Self.Group]
-	}
-	return nil
 }
 
 func (g *fakeGroup) prepareTransaction() {
