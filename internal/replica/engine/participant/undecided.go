@@ -11,7 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
 )
 
-// A transaction stays prepared while any of its participants is unreachable, but a read depends only on its home group.
+// A transaction stays prepared while any of its participants is unreachable, but a program's read depends only on its home group.
 // A group therefore sends barriers to the home of a lasting prepare, after which no earlier read has to wait for it.
 //
 // A reservation that its outcome may cover still waits, because the transaction first gets the marks of package counter.

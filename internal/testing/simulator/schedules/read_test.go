@@ -80,23 +80,23 @@ func TestReadWaitsForSilentHome(t *testing.T) {
 
 func TestCommitBetweenSamplesOfOneRead(t *testing.T) {
 	for name, test := range map[string]struct {
-		// coordinatorOffset makes the groups reply with different timestamps.
-		coordinatorOffset time.Duration
-		isOpening         bool
-		expected          []int64
+		// payerOffset is the error of the clocks of the payer's group.
+		payerOffset time.Duration
+		isOpening   bool
+		expected    []int64
 	}{
 		// The payer's group samples before the transfer, and the payee's afterwards and with the higher clock.
 		"second sample is late": {0, true, []int64{70, 35}},
-		// Both have sampled, and one of them learns the timestamp only after the transfer.
-		"second pass is late": {-400 * time.Millisecond, false, []int64{100, 5}},
+		// Both have sampled, and the payee's group learns the payer's higher timestamp only after the transfer.
+		"second pass is late": {100 * time.Millisecond, false, []int64{100, 5}},
 	} {
 		runSchedule(t, name, threeGroups, func(s *scenario) {
 			accounts, coordinator := s.createTransferAccounts(), s.listPeers(s.WaitForLeader(homeGroup))[0]
-			coordinator.SetClockOffset(test.coordinatorOffset)
+			s.setClockOffsets(payerGroup, test.payerOffset)
 			s.createAccount(payerGroup, 1)
 			s.dropMessages(func(message simulation.Message) bool {
 				requests := decodeFrame(message).ReadRequests
-				return len(requests) > 0 && (len(requests[0].Addresses) > 0) == test.isOpening && (message.To.Group == payeeGroup || !test.isOpening)
+				return message.To.Group == payeeGroup && len(requests) > 0 && (len(requests[0].Addresses) > 0) == test.isOpening
 			})
 			racing := s.readOnce(coordinator, accounts...)
 			s.World.RunFor(settleTime)
