@@ -40,6 +40,8 @@ func init() {
 			scriptedTest{"replica/read", "TestExportWaitsUntilItsLogHasTheCommitsOfAHome"}},
 		{bug{"read-misses-moved-transaction", server, "len(session.waits) > 0 && !session.isAnswered", "false"},
 			scriptedTest{"replica/read", "TestChangeOfTheShardMapRestartsAReadThatAwaitsAHome"}},
+		{bug{"read-passes-handover", pendingCommits, "exchange.KindHandover, ", ""}, scriptedTest{"replica/engine", "TestPreviewOfACommitNeedsItsPrepare"}},
+		{bug{"read-passes-applied-commit", pendingCommits, " && p.PrepareTimestamp != 0", ""}, race},
 		{bug{"read-returns-unconfirmed-view", session, "case session.view.isConfirmed:", "default:"},
 			scriptedTest{"replica/read", "TestDeposedOrUnconfirmedOwnerReturnsNoValue"}},
 		{bug{"home-answers-unconfirmed", answer, "if isConfirmed {", "if true {"},
