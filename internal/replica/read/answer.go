@@ -26,7 +26,8 @@ func (s *Server) answerQuery(from platform.NodeID, query *peerpb.CommitQuery) {
 		answer.Clock, answer.LastSequence = state.GetClock(), stream.LastSent
 		for sequence := stream.LastSent; sequence > max(stream.LastAcknowledged, query.ReceivedSequence); sequence-- {
 			content := state.GetChunk(from.Group, sequence)
-			if byteCount += len(content); byteCount > maxAnswerBytes {
+			byteCount += len(content)
+			if byteCount > maxAnswerBytes {
 				break
 			}
 			answer.Chunks = append(answer.Chunks, bytes.Clone(content))

@@ -208,7 +208,8 @@ func TestOldAnswerKeepsNoChanges(t *testing.T) {
 	f.startRead(accounts, 10*messageDelay)
 	answer := f.owner.server.byAge.Peek().waits[0].answer
 	for _, expectedCount := range []int{1, 0} {
-		if f.owner.server.HandleTick(f.loop.Now()); len(answer.changes) != expectedCount {
+		f.owner.server.HandleTick(f.loop.Now())
+		if len(answer.changes) != expectedCount {
 			t.Fatalf("the answer has %d changes, expected %d", len(answer.changes), expectedCount)
 		}
 	}

@@ -241,7 +241,8 @@ func (s *Server) resumeBlockedSessions() {
 		if session.blocker != nil {
 			s.advanceSession(session)
 		}
-		if session.isListedAsBlocked = session.blocker != nil; session.isListedAsBlocked {
+		session.isListedAsBlocked = session.blocker != nil
+		if session.isListedAsBlocked {
 			s.blocked = append(s.blocked, session)
 		}
 	}
