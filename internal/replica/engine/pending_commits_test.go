@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
+	"github.com/gendry-freight/reprise/internal/replica/engine/tasks"
 )
 
 func listPreparedHomes(state *State, address []byte, timestamp int64) (homes []int) {
@@ -60,4 +61,19 @@ func TestPreviewOfACommitNeedsItsPrepare(t *testing.T) {
 	requirePreview(false, exchange.KindHandover)
 	c.certifyTransaction(id)
 	requirePreview(false, exchange.KindExpire)
+}
+
+func TestDeferredCommitIsFoundByHomeAndTimestamp(t *testing.T) {
+	state := New(0, 3)
+	for _, outcome := range []exchange.Message{
+		{Kind: exchange.KindAbort}, {Kind: exchange.KindCommit, Timestamp: 60}, {Kind: exchange.KindCommit, Timestamp: 50},
+	} {
+		continuation := tasks.NewContinuation(tasks.RemoteOutcome, outcome.EncodeStored())
+		continuation.Group = 2
+		state.tasks.DeferContinuation(continuation)
+	}
+	actual := []bool{state.HasDeferredCommit(1, 50), state.HasDeferredCommit(2, 49), state.HasDeferredCommit(2, 50)}
+	if expected := []bool{false, false, true}; !slices.Equal(actual, expected) {
+		t.Errorf("HasDeferredCommit returns %v, expected %v", actual, expected)
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
-	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
@@ -173,11 +172,8 @@ func (r *readRace) changeConditions() {
 func (r *readRace) startTransaction() {
 	var instructions []script.Instruction
 	payer, payee := r.accounts[r.drawGroup()], r.accounts[r.drawGroup()]
-	switch r.World.Random().IntN(6) {
-	case 0:
+	if r.World.Random().IntN(5) == 0 {
 		instructions = append(instructions, script.Instruction{Kind: script.KindSetLatest, Key: r.mapKeys[r.drawGroup()], Amount: 1})
-	case 1: // An owner with a small budget defers this commit.
-		instructions = slices.Repeat([]script.Instruction{newTransfer(payer, payee, 1)}, 20)
 	}
 	r.startScript(r.drawGroup(), append(instructions, newTransfer(payer, payee, 1))...)
 }
@@ -197,10 +193,10 @@ func (r *readRace) startRead() {
 func TestReadsRaceWithCommits(t *testing.T) {
 	const roundCount, readsPerRound = 12, 60
 	for _, test := range []struct {
-		transactionsPerRound, workBudget int
-		movesShards                      bool
-	}{{3, 0, false}, {20, 0, false}, {20, 1, false}, {10, 0, true}} {
-		runSchedule(t, fmt.Sprintf("%+v", test), simulator.Options{GroupCount: 3, WorkBudget: test.workBudget}, func(s *scenario) {
+		transactionsPerRound int
+		movesShards          bool
+	}{{3, false}, {20, false}, {10, true}} {
+		runSchedule(t, fmt.Sprintf("%+v", test), threeGroups, func(s *scenario) {
 			r := &readRace{scenario: s, delays: map[readRaceLink]time.Duration{}}
 			for group := range s.GetGroupCount() {
 				r.accounts, r.mapKeys = append(r.accounts, s.createAccount(group, 1<<20)), append(r.mapKeys, s.newName("key", group))
