@@ -13,19 +13,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
-func TestReadAndExportOfAQuarantinedKeyFailWithDataLoss(t *testing.T) {
-	f := newFixture(t)
-	f.groups[1].isQuarantined = true
-	var exportErr *request.Error
-	f.groups[1].server.OpenExport(1, nil, func(_ int64, err *request.Error) { exportErr = err })
-	f.startRead(accounts, time.Second)
-	if f.err.GetCode() != request.DataLoss || exportErr.GetCode() != request.DataLoss {
-		t.Fatalf("the read fails with %v and the export with %v, expected DataLoss", f.err, exportErr)
-	}
-	f.startRead(accounts[:1], 0)
-	f.expectSnapshot(presentTimestamp, 100)
-}
-
 func TestReadOfSeveralGroupsTakesOneRoundTripAndOneEntry(t *testing.T) {
 	f := newFixture(t)
 	f.startRead(accounts, 7*messageDelay/2)

@@ -52,8 +52,6 @@ type State interface {
 	HasDeferredCommit(home int, timestamp int64) bool
 	VisitPreparedHomes(address []byte, timestamp int64, visit func(home int))
 	PreviewChunk(home int, content []byte, visit func(engine.Change)) (lastTimestamp int64, isComplete bool)
-	IsKeyQuarantined(address []byte) bool
-	FindQuarantinedKey(prefix []byte) []byte
 }
 
 // ServerConfig holds the dependencies of a Server.
@@ -198,10 +196,6 @@ func (s *Server) openSession(session *readSession) {
 
 // loadValues samples once the values are cached. A later sample is as valid, since it comes with a later clock.
 func (s *Server) loadValues(session *readSession) {
-	if address := s.findQuarantinedKey(session); address != nil {
-		s.closeSession(session, &peerpb.ReadReply{Failure: engine.DescribeQuarantinedKey(address), IsFinal: true, IsDataLoss: true})
-		return
-	}
 	s.config.Data.RunWhenCached(session.addresses, limits.MaxRequestBytes, func(err error) {
 		if session.isClosed {
 			return
@@ -218,16 +212,6 @@ func (s *Server) loadValues(session *readSession) {
 			s.beginFirstPass(session)
 		}
 	})
-}
-
-func (s *Server) findQuarantinedKey(session *readSession) []byte {
-	if session.export != nil {
-		return s.config.State.FindQuarantinedKey(session.export.prefix)
-	}
-	if index := slices.IndexFunc(session.addresses, s.config.State.IsKeyQuarantined); index >= 0 {
-		return session.addresses[index]
-	}
-	return nil
 }
 
 func (s *Server) sampleValues(session *readSession) error {

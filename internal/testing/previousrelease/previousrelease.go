@@ -26,6 +26,8 @@ const (
 	Version4 Release = "28262a5a8eb7e50318f566c53d5591f9dfb57579"
 	// Version5 has format version 5.
 	Version5 Release = "6d1d674439e0f255194ba5d675f40f80453d6849"
+	// Version6 has format version 6.
+	Version6 Release = "bb8b64f47c849ea418a750e86bf9c89d9852280c"
 )
 
 // Build writes the executable of a main package to outputPath. packagePath is relative to the repository's root, such
@@ -60,8 +62,14 @@ func (r Release) RunTests(ctx context.Context, sourceDirectory, pattern string, 
 	if err := r.extractSource(ctx, sourceDirectory, "."); err != nil {
 		return nil, err
 	}
-	command := exec.CommandContext(ctx, "go", append([]string{"test", "-trimpath", "-vet=off", "-v", "-run", pattern}, packagePaths...)...)
+	gitDirectory, err := runCommand(ctx, "", "git", "rev-parse", "--absolute-git-dir")
+	if err != nil {
+		return nil, err
+	}
+	command := exec.CommandContext(ctx, "go", append([]string{"test", "-trimpath", "-vet=off", "-buildvcs=false", "-p=1", "-timeout=0", "-v", "-run", pattern}, packagePaths...)...)
 	command.Dir = sourceDirectory
+	// Those tests build earlier releases too.
+	command.Env = append(os.Environ(), "GIT_DIR="+string(bytes.TrimSpace(gitDirectory)), "GIT_WORK_TREE="+sourceDirectory)
 	return command.CombinedOutput()
 }
 
