@@ -2,6 +2,7 @@ package read
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -46,6 +47,8 @@ type fakeGroup struct {
 	stream                           enginepb.Stream
 	// chunks is the outbox, including the acknowledged ones.
 	chunks [][]byte
+	// hasIntent refers to homeGroup and the account.
+	hasIntent bool
 	// isStreamDeferred puts the last received chunk into the inbox.
 	isStreamDeferred, hasDeferredCommit bool
 	shardMap                            *keyspace.ShardMap
@@ -75,6 +78,12 @@ func (g *fakeGroup) VisitPreparedHomes(_ []byte, timestamp int64, visit func(hom
 	if g.prepareTimestamp != 0 && g.prepareTimestamp <= timestamp {
 		visit(homeGroup)
 	}
+}
+
+func (g *fakeGroup) HasIntents(home int) bool { return g.hasIntent && home == homeGroup }
+
+func (g *fakeGroup) VisitIntentHomes([]byte) iter.Seq[int] {
+	return func(yield func(int) bool) { _ = g.hasIntent && yield(homeGroup) }
 }
 
 // PreviewChunk decodes what sendCommit has written.

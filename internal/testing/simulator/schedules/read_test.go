@@ -16,7 +16,8 @@ import (
 
 // isCommitForPayee reports whether message has a chunk with a commit for payeeGroup.
 func isCommitForPayee(message simulation.Message) bool {
-	return message.To.Group == payeeGroup && hasCommit(&enginepb.Entry{Chunks: decodeFrame(message).Chunks})
+	entry := &enginepb.Entry{Chunks: decodeFrame(message).Chunks}
+	return message.To.Group == payeeGroup && (hasCommit(entry) || hasDirectCommit(entry))
 }
 
 func hasCommitQuery(message simulation.Message) bool {
@@ -172,7 +173,10 @@ func (r *readRace) changeConditions() {
 func (r *readRace) startTransaction() {
 	var instructions []script.Instruction
 	payer, payee := r.accounts[r.drawGroup()], r.accounts[r.drawGroup()]
-	if r.World.Random().IntN(5) == 0 {
+	switch r.World.Random().IntN(6) { // The others commit under intents.
+	case 0:
+		instructions = append(instructions, r.newPreparedCredit(r.drawGroup()))
+	case 1:
 		instructions = append(instructions, script.Instruction{Kind: script.KindSetLatest, Key: r.mapKeys[r.drawGroup()], Amount: 1})
 	}
 	r.startScript(r.drawGroup(), append(instructions, newTransfer(payer, payee, 1))...)
