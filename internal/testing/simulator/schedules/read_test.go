@@ -11,13 +11,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
-	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
 // isCommitForPayee reports whether message has a chunk with a commit for payeeGroup.
 func isCommitForPayee(message simulation.Message) bool {
-	return message.To.Group == payeeGroup && hasCommit(&enginepb.Entry{Chunks: decodeFrame(message).Chunks})
+	entry := &enginepb.Entry{Chunks: decodeFrame(message).Chunks}
+	return message.To.Group == payeeGroup && (hasCommit(entry) || hasDirectCommit(entry))
 }
 
 func hasCommitQuery(message simulation.Message) bool {
@@ -80,23 +80,23 @@ func TestReadWaitsForSilentHome(t *testing.T) {
 
 func TestCommitBetweenSamplesOfOneRead(t *testing.T) {
 	for name, test := range map[string]struct {
-		// coordinatorOffset makes the groups reply with different timestamps.
-		coordinatorOffset time.Duration
-		isOpening         bool
-		expected          []int64
+		// payerOffset is the error of the clocks of the payer's group.
+		payerOffset time.Duration
+		isOpening   bool
+		expected    []int64
 	}{
 		// The payer's group samples before the transfer, and the payee's afterwards and with the higher clock.
 		"second sample is late": {0, true, []int64{70, 35}},
-		// Both have sampled, and one of them learns the timestamp only after the transfer.
-		"second pass is late": {-400 * time.Millisecond, false, []int64{100, 5}},
+		// Both have sampled, and the payee's group learns the payer's higher timestamp only after the transfer.
+		"second pass is late": {100 * time.Millisecond, false, []int64{100, 5}},
 	} {
 		runSchedule(t, name, threeGroups, func(s *scenario) {
 			accounts, coordinator := s.createTransferAccounts(), s.listPeers(s.WaitForLeader(homeGroup))[0]
-			coordinator.SetClockOffset(test.coordinatorOffset)
+			s.setClockOffsets(payerGroup, test.payerOffset)
 			s.createAccount(payerGroup, 1)
 			s.dropMessages(func(message simulation.Message) bool {
 				requests := decodeFrame(message).ReadRequests
-				return len(requests) > 0 && (len(requests[0].Addresses) > 0) == test.isOpening && (message.To.Group == payeeGroup || !test.isOpening)
+				return message.To.Group == payeeGroup && len(requests) > 0 && (len(requests[0].Addresses) > 0) == test.isOpening
 			})
 			racing := s.readOnce(coordinator, accounts...)
 			s.World.RunFor(settleTime)
@@ -173,11 +173,11 @@ func (r *readRace) changeConditions() {
 func (r *readRace) startTransaction() {
 	var instructions []script.Instruction
 	payer, payee := r.accounts[r.drawGroup()], r.accounts[r.drawGroup()]
-	switch r.World.Random().IntN(6) {
+	switch r.World.Random().IntN(6) { // The others commit under intents.
 	case 0:
+		instructions = append(instructions, r.newPreparedCredit(r.drawGroup()))
+	case 1:
 		instructions = append(instructions, script.Instruction{Kind: script.KindSetLatest, Key: r.mapKeys[r.drawGroup()], Amount: 1})
-	case 1: // An owner with a small budget defers this commit.
-		instructions = slices.Repeat([]script.Instruction{newTransfer(payer, payee, 1)}, 20)
 	}
 	r.startScript(r.drawGroup(), append(instructions, newTransfer(payer, payee, 1))...)
 }
@@ -197,10 +197,10 @@ func (r *readRace) startRead() {
 func TestReadsRaceWithCommits(t *testing.T) {
 	const roundCount, readsPerRound = 12, 60
 	for _, test := range []struct {
-		transactionsPerRound, workBudget int
-		movesShards                      bool
-	}{{3, 0, false}, {20, 0, false}, {20, 1, false}, {10, 0, true}} {
-		runSchedule(t, fmt.Sprintf("%+v", test), simulator.Options{GroupCount: 3, WorkBudget: test.workBudget}, func(s *scenario) {
+		transactionsPerRound int
+		movesShards          bool
+	}{{3, false}, {20, false}, {10, true}} {
+		runSchedule(t, fmt.Sprintf("%+v", test), threeGroups, func(s *scenario) {
 			r := &readRace{scenario: s, delays: map[readRaceLink]time.Duration{}}
 			for group := range s.GetGroupCount() {
 				r.accounts, r.mapKeys = append(r.accounts, s.createAccount(group, 1<<20)), append(r.mapKeys, s.newName("key", group))
