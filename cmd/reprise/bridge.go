@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/signal"
 	"syscall"
@@ -17,21 +19,48 @@ import (
 // successorVariable is like buildinfo.BridgeSuccessorVariable, and makes this release the bridge to the next format version.
 const successorVariable = "REPRISE_FORMAT7_SUCCESSOR"
 
-// executeBridge replaces this process by the bridge, with the same arguments. The bridge ignores the fields of the
-// topology that it does not know.
-func executeBridge(command *cobra.Command) error {
-	path, err := upgrade.FindBridge()
+// If parentVariable has the name of a bridge's successorVariable, the successor is its parent process, and awaits the client
+// port on the Unix socket parentDescriptor.
+const (
+	parentVariable   = "REPRISE_PARENT"
+	parentDescriptor = 3
+)
+
+// prepareBridge returns the path of the bridge, and names this executable as its successor. The bridge ignores the flags and
+// the fields of the topology that it does not know.
+func prepareBridge() (path string, err error) {
+	path, err = upgrade.FindBridge()
 	if err != nil {
-		return err
+		return "", err
 	}
 	self, err := os.Executable()
-	if err == nil {
-		err = os.Setenv(buildinfo.BridgeSuccessorVariable, self)
-	}
+	return path, errors.Join(err, os.Setenv(buildinfo.BridgeSuccessorVariable, self))
+}
+
+// executeBridge replaces this process by the bridge, with the same arguments.
+func executeBridge(command *cobra.Command) error {
+	path, err := prepareBridge()
 	if err != nil {
 		return err
 	}
 	return replaceProcess(command, path)
+}
+
+// getListenerSender returns node.Config.PassListener, or nil unless the successor is the parent of this process.
+func getListenerSender() func(*net.TCPListener) error {
+	if os.Getenv(parentVariable) != successorVariable {
+		return nil
+	}
+	return func(listener *net.TCPListener) error {
+		raw, err := listener.SyscallConn()
+		if err != nil {
+			return err
+		}
+		controlErr := raw.Control(func(descriptor uintptr) {
+			err = syscall.Sendmsg(parentDescriptor, []byte{0}, syscall.UnixRights(int(descriptor)), nil, 0)
+		})
+		return errors.Join(controlErr, err)
+	}
 }
 
 func replaceProcess(command *cobra.Command, path string) error {

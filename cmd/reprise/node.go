@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/signal"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/internal/format/durationtext"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/node"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -19,11 +21,12 @@ import (
 type nodeOptions struct {
 	topologyPath string
 	logFlags     logFlags
+	reloadSignal chan os.Signal
 	config       node.Config
 }
 
 func newNodeCommand() *cobra.Command {
-	options := &nodeOptions{}
+	options := &nodeOptions{reloadSignal: make(chan os.Signal, 1)}
 	command := &cobra.Command{
 		Use:   "node --topology FILE --group G --slot S --data-dir DIRECTORY",
 		Short: "Run one node of a cluster",
@@ -44,28 +47,11 @@ SIGINT and SIGTERM stop the node in these steps, each with a time limit. A secon
 		Args:        cobra.NoArgs,
 		Annotations: map[string]string{reloadsAnnotation: "true"},
 		RunE: func(command *cobra.Command, _ []string) error {
-			reloadSignal := make(chan os.Signal, 1)
-			signal.Notify(reloadSignal, syscall.SIGHUP)
-			options.config.TopologyPath, options.config.ReloadSignal = options.topologyPath, reloadSignal
+			signal.Notify(options.reloadSignal, syscall.SIGHUP)
+			options.config.TopologyPath, options.config.ReloadSignal = options.topologyPath, options.reloadSignal
 			output := &queuedWriter{output: command.ErrOrStderr()}
 			command.Root().SetErr(output)
-			config, err := options.loadConfig(command)
-			if err != nil {
-				return err
-			}
-			output.reportLoss = func(lineCount int) {
-				config.Logger.Warn("dropped log lines while the output was blocked", "line_count", lineCount)
-			}
-			config.Successor = os.Getenv(successorVariable)
-			err = node.Run(command.Context(), config)
-			if !errors.Is(err, node.ErrNeedsBridge) && !errors.Is(err, node.ErrUpgradeCommitted) {
-				return err
-			}
-			output.waitUntilDrained(logFlushTimeout)
-			if errors.Is(err, node.ErrNeedsBridge) {
-				return executeBridge(command)
-			}
-			return replaceProcess(command, config.Successor)
+			return options.runNode(command, output, nil)
 		},
 	}
 	shared := command.PersistentFlags()
@@ -89,6 +75,37 @@ SIGINT and SIGTERM stop the node in these steps, each with a time limit. A secon
 	flags.BoolVar(&options.config.AllowInsecureNetwork, "allow-insecure-network", false, "listen beyond loopback without --credentials, so that anyone who reaches the node can run code on it")
 	command.AddCommand(newNodeInitCommand(options), newNodeVouchCommand(options), newNodeReinstateCommand(options))
 	return command
+}
+
+// runNode continues with the bridge or with the successor if the data needs one of them.
+func (o *nodeOptions) runNode(command *cobra.Command, output *queuedWriter, inherited *net.TCPListener) error {
+	config, err := o.loadConfig(command)
+	if err != nil {
+		return err
+	}
+	if inherited == nil {
+		output.reportLoss = func(lineCount int) {
+			config.Logger.Warn("dropped log lines while the output was blocked", "line_count", lineCount)
+		}
+	}
+	config.Successor, config.PassListener, config.InheritedListener = os.Getenv(successorVariable), getListenerSender(), inherited
+	err = node.Run(command.Context(), config)
+	earlier, isEarlier := errors.AsType[node.EarlierFormatError](err)
+	if !isEarlier && !errors.Is(err, node.ErrUpgradeCommitted) {
+		return err
+	}
+	output.waitUntilDrained(logFlushTimeout)
+	switch {
+	case !isEarlier:
+		return replaceProcess(command, config.Successor)
+	case earlier.FormatVersion < formatversion.Previous: // The earlier bridges replace their process, which a parent would lose.
+		return executeBridge(command)
+	}
+	listener, err := superviseBridge(command.Context(), o.reloadSignal)
+	if listener == nil {
+		return err
+	}
+	return o.runNode(command, output, listener)
 }
 
 // loadConfig reads the topology and checks the flags against it.

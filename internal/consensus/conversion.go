@@ -25,19 +25,19 @@ const (
 	conversionIndexVersion = 1
 )
 
-func discardEarlierEntries(config *Config, log *wal.Log) error {
+// discardEarlierEntries returns the index of the converted state, or zero.
+func discardEarlierEntries(config *Config, log *wal.Log) (index uint64, err error) {
 	content, _, err := disk.ReadChecksummedFile(config.FileSystem, path.Join(config.Directory, conversionIndexPath), conversionIndexVersion)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return 0, nil
 	}
-	var index uint64
 	if err == nil {
 		_, err = binary.Decode(content, binary.LittleEndian, &index)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return log.Compact(index)
+	return index, log.Compact(index)
 }
 
 // FindEarlierFormat returns the format version of the replica in directory, or else of its quarantined one, if that is an
@@ -64,7 +64,7 @@ func IsMember(fileSystem platform.FileSystem, directory, clusterID string, self 
 
 // MarkEarlierFormat lets the bridge of formatVersion open a directory for which IsMember is false.
 func MarkEarlierFormat(fileSystem platform.FileSystem, directory string, formatVersion uint32) error {
-	return setIdentityVersion(fileSystem, directory, formatVersion-identityVersionOffset)
+	return setIdentityVersion(fileSystem, directory, max(formatVersion, identityVersionOffset+1)-identityVersionOffset)
 }
 
 // setIdentityVersion ignores an identity file that is absent or damaged.

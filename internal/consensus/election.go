@@ -29,6 +29,8 @@ type electionState struct {
 	failureCount int
 	// isExpedited means that the first election was brought forward.
 	isExpedited bool
+	// followsConversion lets the previous leader campaign first, so that the leaders stay where they were.
+	followsConversion bool
 	// hasKnownLeader is false from the start of the process until its first leader.
 	hasKnownLeader bool
 	// lastLeaderSlot is platform.NoSlot until then.
@@ -89,6 +91,11 @@ func (n *Node) expediteFirstElection() {
 		e.isExpedited = true
 		// The order differs by group, to spread the leaders of groups that share machines.
 		rank := (n.config.Self.Slot + platform.GroupSize - n.config.Self.Group%platform.GroupSize) % platform.GroupSize
+		if e.followsConversion && n.hardState.vote == n.identity.RaftId {
+			rank = 0
+		} else if e.followsConversion {
+			rank++
+		}
 		if !e.canLead {
 			rank += platform.GroupSize
 		}

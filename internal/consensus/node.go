@@ -101,7 +101,7 @@ func newNode(config Config, state *durableState, receive func(delivery)) *Node {
 		logger:        config.Logger,
 		groupDigest:   xxh3.Hash(fmt.Appendf(nil, "%q %d", config.ClusterID, config.Self.Group)),
 		electionTicks: config.countTicks(config.ElectionTimeout),
-		election:      electionState{lastLeaderSlot: platform.NoSlot},
+		election:      electionState{lastLeaderSlot: platform.NoSlot, followsConversion: state.followsConversion()},
 		identity:      state.identity,
 		diskState:     state.diskState,
 		log:           state.log,

@@ -55,6 +55,13 @@ type durableState struct {
 	obsoleteSnapshots []string
 	// membership is that of latestSnapshot.
 	membership membership
+	// conversionIndex is that of the last converted state, or zero.
+	conversionIndex uint64
+}
+
+// followsConversion reports whether the converted state is still the latest snapshot.
+func (s *durableState) followsConversion() bool {
+	return s.conversionIndex != 0 && s.conversionIndex == s.latestSnapshot.GetIndex()
 }
 
 // openOrResetDirectory opens the replica in config.Directory. If there is none or it is marked corrupt, it
@@ -129,7 +136,7 @@ func openDirectory(config *Config, identity *consensuspb.Identity) (*durableStat
 		err = s.reconcileLog()
 	}
 	if err == nil {
-		err = discardEarlierEntries(config, s.log)
+		s.conversionIndex, err = discardEarlierEntries(config, s.log)
 	}
 	if err == nil && s.diskState == diskCurrent && !s.log.HasUnsyncedRecoveredTail() {
 		// A crash may have come between a sync and the marker. Raft acknowledges what it finds on the

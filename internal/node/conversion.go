@@ -39,13 +39,18 @@ const (
 const (
 	convertedStateName  = "state"
 	bridgeProbeInterval = 200 * time.Millisecond
+	bridgeExitTimeout   = 5 * time.Second
 )
 
 // conversionHeader is stored in little-endian order.
 type conversionHeader struct{ Attempt, StateHash uint64 }
 
-// ErrNeedsBridge means that the data directory, or the cluster that it has to join, has an earlier format version.
-var ErrNeedsBridge = errors.New("the data has an earlier format version")
+// EarlierFormatError means that the data directory, or the cluster that it has to join, has FormatVersion and needs the bridge.
+type EarlierFormatError struct{ FormatVersion uint32 }
+
+func (e EarlierFormatError) Error() string {
+	return fmt.Sprintf("the data has the earlier format version %d", e.FormatVersion)
+}
 
 // ConvertState stores the state of the exportfile rows in directory, and returns its tagged hash. It fails if a node could not
 // start with topologyPath, which the bridge checks less strictly.
@@ -90,9 +95,9 @@ func NeedsBridge(dataDirectory string) bool {
 // that a majority has converted, the replica is rebuilt from its peers.
 func completeUpgrade(config Config) (err error) {
 	directory, commit := config.DataDirectory, readUpgradeCommit(config.DataDirectory)
-	if consensus.FindEarlierFormat(disk.OS{}, directory) != 0 {
+	if version := consensus.FindEarlierFormat(disk.OS{}, directory); version != 0 {
 		if commit == nil {
-			return ErrNeedsBridge
+			return EarlierFormatError{version}
 		}
 		position, err := readConvertedPosition(config, commit)
 		if err == nil && position != nil && consensus.IsMember(disk.OS{}, directory, config.Topology.ClusterID, config.Self) {
@@ -131,7 +136,7 @@ func readConvertedPosition(config Config, commit *reprisev1.UpgradeCommit) (*sna
 	return position, position.UnmarshalVT(content[headerBytes:])
 }
 
-// watchForBridge returns ErrNeedsBridge if this node has no replica, and its group has not been upgraded.
+// watchForBridge returns an EarlierFormatError if this node has no replica, and its group has not been upgraded.
 func (n *node) watchForBridge(ctx context.Context) error {
 	config := n.config
 	for count := 1; n.getActiveFormatVersion() == 0; count++ {
@@ -140,7 +145,7 @@ func (n *node) watchForBridge(ctx context.Context) error {
 		version, _ := routing.GetNodeClient(n.router, peer, reprisev1connect.NewUpgradeServiceClient).GetNodeVersion(callContext, &reprisev1.GetNodeVersionRequest{})
 		cancel()
 		if active := version.GetActiveFormatVersion(); active != 0 && active < formatversion.Latest {
-			return ErrNeedsBridge
+			return EarlierFormatError{active}
 		}
 		if !contexttime.Sleep(ctx, bridgeProbeInterval) {
 			break
@@ -150,12 +155,12 @@ func (n *node) watchForBridge(ctx context.Context) error {
 }
 
 // prepareForBridge follows the error of watchForBridge, once the replica has stopped.
-func prepareForBridge(config Config) error {
+func prepareForBridge(config Config, cause EarlierFormatError) error {
 	if consensus.IsMember(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self) {
 		return errAddressesOutdated // The other peers have added this node meanwhile, so it only restarts.
 	}
-	if err := consensus.MarkEarlierFormat(disk.OS{}, config.DataDirectory, formatversion.Previous); err != nil {
+	if err := consensus.MarkEarlierFormat(disk.OS{}, config.DataDirectory, cause.FormatVersion); err != nil {
 		return err
 	}
-	return ErrNeedsBridge
+	return cause
 }

@@ -82,7 +82,16 @@ func lockDataDirectory(config *Config) (unlock func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	// A bridge ends shortly after its killed parent.
+	deadline := time.Now().Add(bridgeExitTimeout)
+	for {
+		err = syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil || consensus.FindEarlierFormat(disk.OS{}, config.DataDirectory) == 0 || time.Now().After(deadline) {
+			break
+		}
+		time.Sleep(upgradePollInterval)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("the data directory %s is in use by another process; stop its node first: %w", config.DataDirectory, err), directory.Close())
 	}
 	return func() { _ = directory.Close() }, nil

@@ -46,6 +46,9 @@ func (s upgradeService) GetUpgradeStatus(ctx context.Context, request *reprisev1
 		}
 		return status, nil
 	}
+	if s.upgrade.commit.Load() != nil { // The replica stops.
+		return s.describeUpgrade(replica.UpgradeStatus{}), nil
+	}
 	if converted := s.upgrade.conversion.Load(); converted != nil && converted.status != nil {
 		return s.describeUpgrade(*converted.status), nil
 	}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -109,6 +110,8 @@ func (h conversionHarness) restartAllNodes() {
 func (h conversionHarness) killUpgradeAt(step string) {
 	h.Helper()
 	command := exec.CommandContext(h.ctx, h.linkPath, "cluster", "upgrade", "--to=7", "--address="+h.cluster.GetClientAddresses()[0])
+	source := h.cluster.GetCredentials()
+	command.Env = append(os.Environ(), credentials.CAVariable+"="+source.CAFile, credentials.TokenVariable+"="+source.Token)
 	progress, err := command.StderrPipe()
 	h.requireNoError(err)
 	h.requireNoError(command.Start())
