@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/signal"
 	"syscall"
@@ -16,6 +18,13 @@ import (
 
 // successorVariable is the buildinfo.Bridge.SuccessorVariable that makes this release the bridge to the next format version.
 const successorVariable = "REPRISE_FORMAT6_SUCCESSOR"
+
+// If parentVariable has the name of a bridge's successorVariable, the successor is its parent process, and awaits the client
+// port on the Unix socket parentDescriptor.
+const (
+	parentVariable   = "REPRISE_PARENT"
+	parentDescriptor = 3
+)
 
 // executeBridge replaces this process by bridge, with the same arguments. The bridge ignores the fields of the
 // topology that it does not know.
@@ -32,6 +41,23 @@ func executeBridge(command *cobra.Command, bridge buildinfo.Bridge) error {
 		return err
 	}
 	return replaceProcess(command, path)
+}
+
+// getListenerSender returns node.Config.PassListener, or nil unless the successor is the parent of this process.
+func getListenerSender() func(*net.TCPListener) error {
+	if os.Getenv(parentVariable) != successorVariable {
+		return nil
+	}
+	return func(listener *net.TCPListener) error {
+		raw, err := listener.SyscallConn()
+		if err != nil {
+			return err
+		}
+		controlErr := raw.Control(func(descriptor uintptr) {
+			err = syscall.Sendmsg(parentDescriptor, []byte{0}, syscall.UnixRights(int(descriptor)), nil, 0)
+		})
+		return errors.Join(controlErr, err)
+	}
 }
 
 func replaceProcess(command *cobra.Command, path string) error {

@@ -22,7 +22,11 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
 	// The first signal asks for a graceful stop, and a second one ends the process.
-	context.AfterFunc(ctx, stop)
+	context.AfterFunc(ctx, func() {
+		if os.Getenv(parentVariable) == "" { // Otherwise the parent repeats each signal, and ends this process with its own.
+			stop()
+		}
+	})
 	// A closed standard output or error must not end a node or a cluster.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	err := root.ExecuteContext(ctx)

@@ -59,7 +59,7 @@ SIGINT and SIGTERM stop the node in these steps, each with a time limit. A secon
 			output.reportLoss = func(lineCount int) {
 				config.Logger.Warn("dropped log lines while the output was blocked", "line_count", lineCount)
 			}
-			config.Successor = os.Getenv(successorVariable)
+			config.Successor, config.PassListener = os.Getenv(successorVariable), getListenerSender()
 			err = node.Run(command.Context(), config)
 			earlier, isEarlier := errors.AsType[node.EarlierFormatError](err)
 			if !isEarlier && !errors.Is(err, node.ErrUpgradeCommitted) {

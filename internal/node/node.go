@@ -58,6 +58,8 @@ type Config struct {
 	Logger               *slog.Logger
 	// Successor, unless empty, is the executable of the next format version that has started this one as its bridge.
 	Successor string
+	// PassListener, unless nil, gives the client port to the successor, which is already running, after the commit of an upgrade.
+	PassListener func(*net.TCPListener) error
 }
 
 // node outlives its replica instances: a replica is replaced when its disk fails or it is rebuilt.
@@ -114,6 +116,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	if err != nil {
 		return err
 	}
+	unlock = sync.OnceFunc(unlock)
 	defer unlock()
 	if err := consensus.CheckForeignFiles(disk.OS{}, config.DataDirectory); err != nil {
 		return err
@@ -185,10 +188,12 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		transportConfig.TLS, transportConfig.VerifyPeer = n.credentials.NewMutualTLSConfig(), n.credentials.VerifyPeer
 	}
 	n.transport = transport.New(transportConfig)
-	clientListener, err := n.openListener(addresses.Client)
+	clientSocket, err := n.openListener(addresses.Client)
 	if err != nil {
 		return errors.Join(err, n.transport.Close())
 	}
+	shared := &sharedListener{TCPListener: clientSocket, closed: make(chan struct{})}
+	var clientListener net.Listener = shared
 	if n.credentials != nil {
 		clientListener = tls.NewListener(clientListener, n.credentials.NewAPIServerTLSConfig())
 	}
@@ -197,14 +202,14 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		Self: config.Self, Topology: config.Topology, Backend: backend{n}, Logger: config.Logger,
 		Interceptors: []connect.Interceptor{n.metrics.NewInterceptor(), connect.UnaryInterceptorFunc(n.requireEpoch)},
 		AddRoutes:    n.addRoutes, Credentials: n.credentials, RegistryStore: n.registryStore,
-		OwnsSlot: n.ownsSlot.Load, WaitForArchive: revocations.waitForArchive,
+		OwnsSlot: n.ownsSlot.Load, WaitForArchive: revocations.waitForArchive, AwaitUpgrade: n.upgrade.pause.awaitResumption,
 	})
 	n.server = api
 	addressesChanged := n.applyAddresses(api)
 	config.Logger.Info("node is listening", "version", buildinfo.GetVersion(), "client", addresses.Client, "peer", addresses.Peer, "tls", n.credentials != nil)
 
 	group, groupContext := errgroup.WithContext(runContext)
-	serveContext, stopServing := context.WithCancel(groupContext)
+	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	defer context.AfterFunc(ctx, func() {
 		config.Logger.Info("node is stopping", "cause", context.Cause(ctx))
@@ -214,13 +219,14 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 	group.Go(func() error { return n.runInstances(groupContext) })
 	group.Go(func() error { return n.watchForBridge(groupContext) })
 	group.Go(func() error {
-		if config.Successor != "" && n.followUpgrade(serveContext) {
-			stopServing()
+		if config.Successor != "" && n.followUpgrade(groupContext) {
+			stop()
 		}
 		return nil
 	})
 	group.Go(func() error { return n.followAddresses(groupContext, api, addressesChanged) })
-	group.Go(func() error {
+	var serving errgroup.Group
+	serving.Go(func() error {
 		defer stop()
 		return api.ServeAndDrain(serveContext, clientListener)
 	})
@@ -242,10 +248,16 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		})
 	}
 	err = errors.Join(group.Wait(), n.transport.Close())
+	yields := err == nil && n.upgrade.commit.Load() != nil && config.PassListener != nil
+	if yields && ctx.Err() == nil {
+		err = n.yieldToSuccessor(ctx, shared, unlock)
+	}
+	stopServing()
+	err = errors.Join(err, serving.Wait())
 	switch earlier, isEarlier := errors.AsType[EarlierFormatError](err); {
 	case isEarlier:
 		return prepareForBridge(config, earlier)
-	case n.upgrade.commit.Load() != nil:
+	case n.upgrade.commit.Load() != nil && !yields:
 		return ErrUpgradeCommitted
 	default:
 		return err
@@ -262,7 +274,7 @@ func (n *node) addRoutes(routes *server.Routes) {
 	addConsoleRoutes(routes)
 }
 
-func (n *node) openListener(address string) (net.Listener, error) {
+func (n *node) openListener(address string) (*net.TCPListener, error) {
 	if n.config.ListenHost != "" {
 		_, port, _ := net.SplitHostPort(address) // The topology is valid.
 		address = net.JoinHostPort(n.config.ListenHost, port)

@@ -47,7 +47,7 @@ const (
 	peerStatusTimeout = 500 * time.Millisecond
 )
 
-// ErrUpgradeCommitted is returned by Run once the data directory belongs to Config.Successor.
+// ErrUpgradeCommitted is returned by Run once the data directory belongs to Config.Successor, unless Config.PassListener is set.
 var ErrUpgradeCommitted = errors.New("the upgrade is committed")
 
 // conversion is this node's result for one attempt.
@@ -61,6 +61,7 @@ type conversion struct {
 type upgradeProgress struct {
 	conversion atomic.Pointer[conversion]
 	commit     atomic.Pointer[reprisev1.UpgradeCommit]
+	pause      pauseGate
 }
 
 // followUpgrade converts each sealed state, and follows the decisions of group 0. It returns true once the commit is stored.
@@ -69,9 +70,12 @@ func (n *node) followUpgrade(ctx context.Context) (isCommitted bool) {
 	for count := 0; contexttime.Sleep(ctx, upgradePollInterval); count++ {
 		var peer *reprisev1.UpgradeStatus
 		queryContext, cancel := context.WithTimeout(ctx, peerStatusTimeout)
-		own, _ := queryReplica(queryContext, n, (*replica.Replica).GetUpgradeStatus) // A stopped replica has the zero status.
+		own, err := queryReplica(queryContext, n, (*replica.Replica).GetUpgradeStatus) // A stopped replica has the zero status.
 		cancel()
 		phase, attempt := own.Change.GetPhase(), own.Change.GetAttempt()
+		if err == nil {
+			n.upgrade.pause.setPaused(phase != engine.PhaseServing)
+		}
 		switch converted := n.upgrade.conversion.Load(); {
 		case phase >= engine.PhaseSealed && own.IsCaughtUp && converted.attempt < attempt:
 			n.convertSealedState(ctx, own)

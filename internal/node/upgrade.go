@@ -41,6 +41,9 @@ func (s upgradeService) GetUpgradeStatus(ctx context.Context, _ *reprisev1.GetUp
 	if s.config.Successor == "" {
 		return &reprisev1.UpgradeStatus{MaxFormatVersion: formatversion.Latest, ActiveFormatVersion: s.getActiveFormatVersion(), Commit: s.upgradeCommit}, nil
 	}
+	if s.upgrade.commit.Load() != nil { // The replica stops.
+		return s.describeUpgrade(replica.UpgradeStatus{}), nil
+	}
 	if converted := s.upgrade.conversion.Load(); converted != nil && converted.status != nil {
 		return s.describeUpgrade(*converted.status), nil
 	}

@@ -59,8 +59,8 @@ type Store struct {
 	reachedMicros atomic.Int64
 
 	// mutex serializes changes and their writes.
-	mutex    sync.Mutex
-	isStored bool
+	mutex              sync.Mutex
+	isStored, isClosed bool
 }
 
 // OpenStore reads a node's files. It replaces a damaged one with the runtime file, if any, and the peers have the rest.
@@ -142,6 +142,13 @@ func (s *Store) Merge(entries []*reprisev1.RegistryEntry) error {
 	return s.storeLocked()
 }
 
+// Close makes every later write fail.
+func (s *Store) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+}
+
 func (s *Store) mergeLocked(added []*reprisev1.RegistryEntry) {
 	current, now := s.state.Load(), s.reachedMicros.Load()
 	isExpired := func(entry *reprisev1.RegistryEntry) bool {
@@ -169,6 +176,9 @@ func (s *Store) mergeLocked(added []*reprisev1.RegistryEntry) {
 // storeLocked writes nothing to the data directory for an empty registry, so that a node which is started
 // on the wrong directory leaves it unchanged.
 func (s *Store) storeLocked() error {
+	if s.isClosed {
+		return errors.New("another process has taken over the files of the registry")
+	}
 	if s.isStored {
 		return nil
 	}

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -31,23 +30,38 @@ const (
 // ServeAndDrain is ServeHandler for the API, but lets the calls in progress finish for up to drainTimeout before it
 // cancels them. It does not wait for waits and streams, which a client resumes on another node.
 func (s *Server) ServeAndDrain(ctx context.Context, listener net.Listener) error {
-	var requestCount atomic.Int64
 	handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if accessByProcedure[rpc.GetProcedure(request.URL.Path)] != accessLongPoll {
-			requestCount.Add(1)
-			defer requestCount.Add(-1)
+		count := &s.callCount
+		if accessByProcedure[rpc.GetProcedure(request.URL.Path)] == accessLongPoll {
+			count = &s.longPollCount
+		}
+		count.Add(1)
+		defer count.Add(-1)
+		if s.isReplaced.Load() {
+			response.Header().Set("Connection", "close")
 		}
 		s.handler.ServeHTTP(response, request)
 	})
 	return serveHandler(ctx, listener, handler, s.logger, func() {
 		for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline); {
 			time.Sleep(drainPollInterval)
-			if requestCount.Load() == 0 {
+			if s.callCount.Load() == 0 {
 				return
 			}
 		}
 	})
 }
+
+// YieldToSuccessor is called once another process accepts the connections to this node's address. The server then forwards
+// to that process like to any other node, and closes each connection after its next request.
+func (s *Server) YieldToSuccessor() {
+	s.isReplaced.Store(true)
+	s.CloseIdleConnections()
+	s.routers[1].ReplaceLocalNode()
+}
+
+// IsIdle reports whether ServeAndDrain has no request in progress.
+func (s *Server) IsIdle() bool { return s.callCount.Load() == 0 && s.longPollCount.Load() == 0 }
 
 // ServeHandler serves handler on listener, which it closes, until ctx ends or the listener fails. It then
 // cancels the calls in progress and gives them a second to answer. It returns nil if ctx ended.

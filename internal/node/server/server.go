@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -45,6 +46,8 @@ type Config struct {
 	// ForwardTimeout is how long a node retries a request for a group that has no leader. The default
 	// of 5 s outlasts an election.
 	ForwardTimeout time.Duration
+	// AwaitUpgrade is that of routing.Config, for the calls that the server forwards.
+	AwaitUpgrade func(context.Context, time.Time) bool
 	// Interceptors wrap every call of every service.
 	Interceptors []connect.Interceptor
 	// AddRoutes, unless nil, is called once by New.
@@ -63,6 +66,11 @@ type Server struct {
 	handler   http.Handler
 	// routers get each change in this order, so a group that passes checkGroup is known to the first two.
 	routers []*routing.Router
+
+	// longPollCount counts the waits and streams in progress, and callCount the other requests.
+	callCount, longPollCount atomic.Int64
+	// isReplaced is set by YieldToSuccessor.
+	isReplaced atomic.Bool
 
 	// topologyMutex guards topology, which has the last arguments of SetAddresses and SetShardMap.
 	topologyMutex sync.Mutex
@@ -88,7 +96,7 @@ func New(config Config) *Server {
 		LocalID:      config.Self,
 		RetryTimeout: cmp.Or(config.ForwardTimeout, defaultForwardTimeout),
 
-		ConfirmShardMap: server.confirmShardMap,
+		ConfirmShardMap: server.confirmShardMap, AwaitUpgrade: config.AwaitUpgrade,
 	}
 	api := &service{group: config.Self.Group, backend: config.Backend, forwardingRouter: routing.New(routes), confirmShardMap: server.confirmShardMap}
 	server.relay = &callRelay{
@@ -96,7 +104,7 @@ func New(config Config) *Server {
 		nodeTransport: server.transport, clientTransport: rpc.NewTransport(relayCredentials),
 	}
 	server.transport.SetSender(server.relay.routes)
-	routes.LocalOnly = true
+	routes.LocalOnly, routes.AwaitUpgrade = true, nil
 	api.localRouter = routing.New(routes)
 
 	options := connect.WithHandlerOptions(

@@ -108,6 +108,13 @@ func (r *Router) newNode(id platform.NodeID, address string) Node {
 	return remote
 }
 
+// ReplaceLocalNode makes r call the address of Config.LocalID, at which another process now serves, instead of Config.Local.
+func (r *Router) ReplaceLocalNode() {
+	table, id := r.table.Load(), r.config.LocalID
+	remote := r.config.Transport.NewGroupMember(table.topology.Groups[id.Group].Addresses[id.Slot], r.config.Topology, id)
+	table.groups[id.Group].watchdogs[id.Slot].setNode(&mergingNode{Node: remote})
+}
+
 // followRedirect fetches the shard map of epoch from the node id, which has named it. Concurrent callers share one
 // request. After a failure, the next redirect repeats it.
 func (r *Router) followRedirect(ctx context.Context, id platform.NodeID, epoch uint64) {

@@ -192,7 +192,8 @@ func (r *Router) runCall(ctx context.Context, current call) error {
 		if current.acceptsFollower {
 			slotOffset++
 		}
-		isExpired := r.hasRetryTimedOut(current, time.Since(firstFailureTime), isNodeFailure(ctx, err))
+		isDelayed := r.config.AwaitUpgrade != nil && err.Code != rpc.Overloaded && r.config.AwaitUpgrade(ctx, firstFailureTime)
+		isExpired := !isDelayed && r.hasRetryTimedOut(current, time.Since(firstFailureTime), isNodeFailure(ctx, err))
 		if isExpired || !r.shouldRetry(request.Code(err.Code), current.retriesOverload) || !backoff.Wait(ctx, err) {
 			break
 		}

@@ -38,6 +38,9 @@ type Config struct {
 	// RetryTimeout, if positive, is the time after a call's first failure at which it stops retrying, and
 	// makes OVERLOADED final. Otherwise a call retries until its context ends.
 	RetryTimeout time.Duration
+	// AwaitUpgrade, if not nil, precedes each retry, and blocks while an upgrade pauses the cluster. It returns true if the
+	// call, which has first failed at firstFailureTime, continues beyond RetryTimeout.
+	AwaitUpgrade func(ctx context.Context, firstFailureTime time.Time) bool
 }
 
 // Router is safe for concurrent use. It has goroutines only during calls and shortly afterwards.
