@@ -39,10 +39,8 @@
 //     overflow and too many effects; divergence on one, two, three and five nodes; one arrival for 500 contracts whose
 //     steps take 25 ms.
 //
-// The first release's node and program are built from the git history; --previous-release names another node executable of
-// format version 2. Until the conversion, the checker also accepts that release's answers to repeated starts, late
-// cancellations, failed fetches and invalid signatures, and its order of arrivals and timeouts. Fetch timeouts, 4xx
-// statuses and conflicting messages begin after the migration.
+// The fifth release's node and program are built from the git history; --previous-release names another node executable of
+// format version 6.
 //
 // Afterwards each backup is verified and restored to new nodes with a feed of their own. These are killed and restarted,
 // queried, released and resumed. Requests to the endpoint that is not idempotent are resolved as unknown. Clients repeat

@@ -58,20 +58,6 @@ func TestLostReplyJustifiesAnAbortAfterAllowAbort(t *testing.T) {
 	}
 }
 
-func TestPreviousBehaviorPassesBeforeTheUpgrade(t *testing.T) {
-	f := newFixture()
-	f.addCommand(721, 722, record.RaiseVersion, "raise")
-	f.getWriteAt(150).Answer, f.getWrite("forged").Input.FetchTimeoutMillis = record.Duplicate, 0
-	f.addWrite(600, record.Duplicate, record.Write{Kind: record.Cancel, ID: "paid"})
-	for _, expiry := range f.restored.Expiries {
-		expiry.RepeatedStart.Answer, expiry.RepeatedStart.Code = record.Refused, "already_used"
-	}
-	evaluations, table := checkFixture(f)
-	if len(GetFailures(evaluations, []string{"1.start-conflicts-refused", "aborts-list-requests"})) > 0 {
-		t.Errorf("the correct history fails:\n%s", table)
-	}
-}
-
 func TestConflictProvesAMessageOnlyBeforeTheBackup(t *testing.T) {
 	for millis, isViolation := range map[int64]bool{backupMillis - 50: true, backupMillis + 50: false} {
 		f := newFixture()

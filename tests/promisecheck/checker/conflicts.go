@@ -23,7 +23,7 @@ func (x *index) forEachRepeatedStart(visit func(start *record.Write, hasStoredIn
 // checkStartConflicts requires that a start with another program or input than its transaction's is no duplicate.
 func checkStartConflicts(x *index, e *Evaluation) {
 	x.forEachRepeatedStart(func(start *record.Write, hasStoredInput bool) {
-		if !hasStoredInput && x.upgraded < start.Sent {
+		if !hasStoredInput {
 			e.require(start.Answer == record.Conflict,
 				"the start of %s with another input was answered as %s: %+v", start.ID, start.Answer, start.Call)
 		}

@@ -86,7 +86,7 @@
 //     administrator's token.
 //   - operations.restart: SIGTERM ends a node with status 0 within 21 s. Within 60 s, /safe-to-stop and /readyz succeed
 //     and the cluster is healthy.
-//   - operations.upgrade: The cluster serves after a restart on the present release. The first release then exits with
+//   - operations.upgrade: The cluster serves after a restart on the present release. The previous release then exits with
 //     status 1.
 //   - operations.replace, operations.old-machine-refuses: cluster replace succeeds. The old machine answers only
 //     unavailable.
@@ -137,8 +137,7 @@
 //     that is not idempotent.
 //   - retention.outcomes-remain: No outcome expires within retention of its start. An expired one has no result, and keeps
 //     its status, code and timestamp, also after a restart.
-//   - retention.ids-deduplicated: The start of an expired ID is a duplicate, or with another input a conflict. Only
-//     an ID from before the upgrade may get already_used instead.
+//   - retention.ids-deduplicated: The start of an expired ID is a duplicate, or with another input a conflict.
 //   - overload.refuses-or-commits: Some deposits of the overload get overloaded, and none of those exists. Every
 //     acknowledged one commits.
 //

@@ -63,9 +63,7 @@ func checkMessagesSurvive(x *index, e *Evaluation) {
 			}
 			e.require(t.drained.Status != record.Open || len(consumers[message[0].ID]) >= message.getConsumerCount(),
 				"%s still waits, although %s was acknowledged at %v", t.id, message[0].ID, acknowledged)
-			// The previous release orders only a message in the home group, such as a proof, with the timeout.
-			isOrdered := message[0].Name == schema.ProofsChannel || x.upgraded < t.getEarliestResumption()
-			if t.getChoice() == schema.TimeoutChoice && isOrdered && acknowledged < t.getEarliestResumption() {
+			if t.getChoice() == schema.TimeoutChoice && acknowledged < t.getEarliestResumption() {
 				e.addViolation("%s timed out, although %s was acknowledged at %v", t.id, message[0].ID, acknowledged)
 			}
 		}
@@ -82,7 +80,7 @@ func checkCancellationsSurvive(x *index, e *Evaluation) {
 				e.require(t.getCode() == "cancelled", "%s was cancelled at %v, and its outcome is %+v", t.id, cancel.Received, t.outcome)
 			case cancel.Answer == record.Duplicate && t.drained != nil && cancel.Received < t.drained.Sent:
 				e.require(t.drained.IsFinished(), "%s had ended at %v, and later it is %s", t.id, cancel.Received, t.drained.Status)
-				if t.isCommitted() && x.upgraded < cancel.Sent {
+				if t.isCommitted() {
 					e.addViolation("the cancellation of %s was acknowledged at %v, but it committed", t.id, cancel.Received)
 				}
 			case cancel.Code == "not_found" && t.starts.getAcknowledgment() < cancel.Sent:

@@ -24,7 +24,7 @@ func checkAtMostOnce(x *index, e *Evaluation) {
 // checkFailuresCertain requires that a program gets ErrFetchFailed only if the feed declined every attempt.
 func checkFailuresCertain(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
-		if t.getCode() == "fetch_failed" && x.upgraded < t.getEarliestResumption() {
+		if t.getCode() == "fetch_failed" {
 			e.require(!slices.ContainsFunc(t.fetches, (*record.Fetch).MayBeProcessed),
 				"%s aborted with fetch_failed, but one of its %d requests may have been processed", t.id, len(t.fetches))
 		}

@@ -169,7 +169,7 @@ type index struct {
 	// tokens has the empty name for the workload's own tokens.
 	tokens       map[string]*validity
 	restorations []*restoration
-	// upgraded is when the previous release's behavior had ended. It is 0 for a history without an upgrade.
+	// upgraded is when the conversion had ended. It is 0 for a history without an upgrade.
 	upgraded record.Time
 }
 

@@ -170,7 +170,7 @@ var operationDefects = []defect{
 		f.addCommand(721, 722, record.RaiseVersion, "raise")
 		f.restored.Expiries[1].RepeatedStart.Answer = record.Duplicate
 	}},
-	{"retention.ids-deduplicated", "no digest without an upgrade", func(f *fixture) {
+	{"retention.ids-deduplicated", "no digest", func(f *fixture) {
 		start := f.restored.Expiries[0].RepeatedStart
 		start.Answer, start.Code = record.Refused, "already_used"
 	}},

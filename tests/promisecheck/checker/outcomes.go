@@ -22,7 +22,6 @@ func checkAborts(x *index, e *Evaluation) {
 
 func (x *index) isAbortJustified(t *transaction) bool {
 	input := t.start.Input
-	precedesUpgrade := t.getEarliestResumption() <= x.upgraded
 	switch t.getCode() {
 	case "deadline":
 		earliest, _ := t.getDeadlineRange()
@@ -32,7 +31,7 @@ func (x *index) isAbortJustified(t *transaction) bool {
 	case "insufficient_funds":
 		return input.ExpectedCode == t.getCode() || x.mayLackFunds(t)
 	case "invalid_signature":
-		return input.Behavior.HasInvalidSignature() && len(t.fetches) > 0 && (precedesUpgrade || t.mayHaveFetchTimeout())
+		return input.Behavior.HasInvalidSignature() && len(t.fetches) > 0 && t.mayHaveFetchTimeout()
 	case "outcome_unknown":
 		// A leader can also change without an injected fault, so the history cannot show more.
 		mayBeUnknown := input.Endpoint == schema.AtMostOnceFeed || t.hasRejectedRequest() || t.mayHaveFetchTimeout()
@@ -43,11 +42,7 @@ func (x *index) isAbortJustified(t *transaction) bool {
 		}
 		return mayBeUnknown && len(t.getFetches(schema.ConfirmFeed)) == 0
 	case "fetch_failed":
-		if !precedesUpgrade {
-			return t.hasRejectedRequest() || t.mayHaveFetchTimeout()
-		}
-		hasQuote := slices.ContainsFunc(t.fetches, func(fetch *record.Fetch) bool { return fetch.Quote != nil })
-		return input.Endpoint == schema.AtMostOnceFeed && !hasQuote && (input.Behavior == schema.Unavailable || len(t.fetches) == 0)
+		return t.hasRejectedRequest() || t.mayHaveFetchTimeout()
 	case schema.CodeOverEscrow:
 		quote := t.getReceivedQuote()
 		return quote != nil && input.Litres*quote.Price > input.Amount
@@ -154,7 +149,7 @@ func (x *index) mayRefuseCancellation(t *transaction) bool {
 // contract without AllowAbort is not cancelled after one.
 func checkAbortsAfterRequests(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
-		if t.getCode() == "" || t.getEarliestResumption() <= x.upgraded {
+		if t.getCode() == "" {
 			continue
 		}
 		for _, fetch := range t.fetches {

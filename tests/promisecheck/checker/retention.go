@@ -22,7 +22,6 @@ func checkExpiredOutcomes(x *index, e *Evaluation) {
 }
 
 // checkExpiredIDs requires that the start of an expired ID is a duplicate with the same input, and otherwise a conflict.
-// Only an ID that was started before the upgrade may get already_used instead.
 func checkExpiredIDs(x *index, e *Evaluation) {
 	for _, expiry := range x.Expiries {
 		start := expiry.RepeatedStart
@@ -33,9 +32,6 @@ func checkExpiredIDs(x *index, e *Evaluation) {
 			} else {
 				isExpected = start.Answer == record.Conflict
 			}
-		}
-		if t := x.byID[start.ID]; t != nil && t.start != nil && start.Code == "already_used" {
-			isExpected = t.start.Sent <= x.upgraded
 		}
 		e.require(isExpected, "attempt %d of the expired %s was answered as %s: %s", start.Input.Attempt, start.ID, start.Answer, start.Error)
 	}
