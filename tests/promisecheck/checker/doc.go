@@ -159,8 +159,7 @@
 // timeout.
 //
 //   - operations.no-abort: No transaction aborts with lock_timeout, or for an unknown outcome that neither the feed nor a
-//     fetch timeout caused. A restored contract's fetch timeout, and aborts within 3.5 s after an upgrade from format
-//     version 2, are accepted.
+//     fetch timeout caused. A restored contract's fetch timeout is accepted.
 //   - operations.no-failed-call: Every valid write and every read of the Go client succeeds. A conflict counts as an
 //     answer. A cancellation that the program has disabled, that follows the commit or that finds no transaction is not valid.
 //
