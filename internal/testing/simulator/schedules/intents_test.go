@@ -7,8 +7,10 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
@@ -213,24 +215,24 @@ func TestRequestIsRepeatedToTheOwnersNextLeader(t *testing.T) {
 	})
 }
 
-// The owner's log is slow, so the read's clock is logged only after the intent, which the read has not seen.
+// The read arrives while the intent is in the owner's slow log, so it does not ask the home, whose clock is behind.
 func TestCommitFollowsAReadThatHasMissedItsIntent(t *testing.T) {
 	runSchedule(t, "", threeGroups, func(s *scenario) {
 		accounts := s.createTransferAccounts()
 		s.World.SetTiming(simulation.Timing{})
-		for _, node := range s.GetGroup(payeeGroup) {
-			node.SetLogDelay(30 * time.Millisecond)
+		for slot := range platform.GroupSize {
+			s.GetGroup(payeeGroup)[slot].SetLogDelay(30 * time.Millisecond)
+			s.GetGroup(homeGroup)[slot].SetClockOffset(-300 * time.Millisecond)
 		}
-		for delay := time.Duration(0); delay < 30*time.Millisecond; delay += 5 * time.Millisecond {
-			id := s.startScript(payerGroup, newTransfer(accounts[0], accounts[1], 1))
-			s.injectAtEntry(&s.Hooks.OnProposal, payeeGroup, hasIntentRequest, func(*simulator.Node) {})
-			s.World.RunFor(delay)
-			racing := s.readOnce(s.FindLeader(payeeGroup), accounts...)
-			s.requireOutcome(id, committed)
-			balances := s.waitForRead(racing).balances
-			s.require(len(balances) == 2 && balances[0]+balances[1] == 105, "the read ends with %+v, expected a sum of 105", racing)
-			s.World.RunFor(settleTime)
-		}
+		s.World.RunFor(2 * time.Second)
+		id := s.newName("deposit", homeGroup)
+		s.Start(id, settlement.DepositProgram, settlement.Deposit{Account: accounts[1], Amount: 1}, 0)
+		s.injectAtEntry(&s.Hooks.OnProposal, payeeGroup, hasIntentRequest, func(*simulator.Node) {})
+		s.World.RunFor(10 * time.Millisecond)
+		s.dropChunks(homeGroup, payeeGroup)
+		racing := s.waitForRead(s.readOnce(s.FindLeader(payeeGroup), accounts...))
+		s.require(slices.Equal(racing.balances, []int64{100, 5}), "the read ends with %+v, expected the balances before the deposit", racing)
+		s.requireOutcome(id, committed)
 	})
 }
 

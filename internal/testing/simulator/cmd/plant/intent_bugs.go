@@ -20,7 +20,7 @@ func init() {
 			scriptedTest{schedules, "TestAnswerFromALaterEpochMakesItsHomeCut"}},
 		{bug{"grant-below-floor", table, "return floor <= id && ", "return "}, randomSteps},
 		{bug{"grant-above-window", table, "return floor <= id && id < floor+IDWindow", "return floor <= id"}, randomSteps},
-		{bug{"intents-applied-late", "replica/apply_early.go", `"intent_requests",`, ""}, scriptedTest{schedules, "TestSerialRoundsOfAContractUnderLoad"}},
+		{bug{"intents-applied-late", "replica/apply_early.go", `"intent_requests", "intent_floors",`, ""}, scriptedTest{schedules, "TestSerialRoundsOfAContractUnderLoad"}},
 
 		// The home commits.
 		{bug{"refusal-counts-as-grant", owner, "if isRefused {", "if isRefused && false {"}, scriptedTest{leaderTests, "TestRefusalAffectsOnlyItsCounter"}},
@@ -35,7 +35,7 @@ func init() {
 		{bug{"reservation-needs-no-intent", "replica/engine/intents/addresses.go", "!isListed && ", "!isListed && false && "},
 			scriptedTest{schedules, "TestReservationWithoutADebitGetsAnIntent"}},
 		{bug{"unchecked-direct-debit", tracker, "if e.Delta < 0 && ", "if false && "}, randomSteps},
-		{bug{"timestamp-is-always-shared", "replica/engine/exchange/direct_commit.go", "b.timestamp != s.Root.Clock", "b.timestamp == 0"}, randomSteps},
+		{bug{"timestamp-is-always-shared", "replica/engine/exchange/direct_commit.go", "b.timestamp != s.Root.Clock", "b.timestamp == 0"}, scripts},
 		{bug{"decision-never-times-out", owner, "now-o.unanswered[0].sendTime >= answerTimeout", "false"},
 			scriptedTest{schedules, "TestDecisionThatWaitsForOneOwnerPreparesAfterItsTimeout"}},
 		{bug{"request-is-not-repeated", requester, "o.sentCount = 0", ""}, scriptedTest{schedules, "TestRequestIsRepeatedToTheOwnersNextLeader"}},

@@ -23,7 +23,7 @@ var (
 	seedCount = flag.Int("count", 20_000, "the `number` of seeds after which a bug counts as missed")
 )
 
-var testMessagePattern = regexp.MustCompile(`_test\.go:\d+: (.*)`)
+var testMessagePattern = regexp.MustCompile(`(?:_test\.go:\d+|panic): (.*)`)
 
 func main() {
 	flag.Parse()
