@@ -191,9 +191,8 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 		ClusterID: c.ClusterID, Term: d.term, Loop: d.stage, Logger: c.Logger, Clock: d.clock, Lease: c.Log.GetLease(),
 		Fetcher: c.Fetcher, State: d.state, Outputs: d.outputs, Proposals: d.proposals,
 		Self: c.Self, Archive: archive, ArchiveLease: c.ArchiveLease,
-		PredictIntents: func(t *stateview.Transaction) { d.intentRequester.PredictIntents(d.tasks, t) },
-		PredictStep:    func(t *stateview.Transaction) { d.steps.PredictStep(t, true) },
-		Tasks:          d.tasks, Link: d.link, SendFrame: d.peers.Send, Disks: d.load,
+		PredictStep: func(t *stateview.Transaction) { d.steps.PredictStep(t, true) },
+		Tasks:       d.tasks, Link: d.link, SendFrame: d.peers.Send, Disks: d.load,
 	}, attestation.FetchGateConfig[*fetches.Job]{
 		Collector: d.collector, Outputs: d.outputs, Peers: d.peers,
 	})

@@ -110,7 +110,6 @@ func (f *Scheduler) proposeResult(job *Job, status programpb.ChoiceStatus, resul
 	choice.Attributes = result.Headers.ToAttributes()
 	byteCount := len(choice.Value) + len(choice.Signature) + len(choice.SignedBody) + len(choice.Detail) + result.Headers.GetByteCount()
 	job.queue.recordReply(byteCount)
-	job.queue.rememberReply(choice)
 	entry := f.Proposals.ReserveEntry(byteCount)
 	reply := f.newReplies.New()
 	reply.Transaction, reply.Choice = job.Transaction.Number, choice
@@ -124,17 +123,13 @@ func (f *Scheduler) proposeResult(job *Job, status programpb.ChoiceStatus, resul
 // predictReply completes choice as Apply will, and executes the step that follows it.
 func (f *Scheduler) predictReply(job *Job, choice *programpb.Choice) {
 	t := job.predicted
-	f.completeChoice(job, choice)
+	choice.Kind, choice.Digest = programpb.OperationKind_OPERATION_KIND_FETCH, job.Digest
+	choice.FetchId, choice.KeyHasDigest, choice.KeyReplacementCount = job.FetchID, job.KeyID != job.FetchID, job.KeyReplacementCount
+	deployment := f.State.GetDeployment(t.Deployment)
+	engine.SetBodyRules(choice, deployment.ChecksUsedMembers, job.DecodesReply)
 	buffer := f.records.New(len(t.Record) + choice.SizeVT() + binary.MaxVarintLen32 + 1)
 	t.Record = engine.AppendChoice(append(buffer, t.Record...), choice)
 	f.PredictStep(t)
-}
-
-func (f *Scheduler) completeChoice(job *Job, choice *programpb.Choice) {
-	choice.Kind, choice.Digest = programpb.OperationKind_OPERATION_KIND_FETCH, job.Digest
-	choice.FetchId, choice.KeyHasDigest, choice.KeyReplacementCount = job.FetchID, job.KeyID != job.FetchID, job.KeyReplacementCount
-	deployment := f.State.GetDeployment(job.Transaction.Deployment)
-	engine.SetBodyRules(choice, deployment.ChecksUsedMembers, job.DecodesReply)
 }
 
 // proposeReply proposes a successful reply. A recorded answer is final, so a worker first checks it if Apply would hold

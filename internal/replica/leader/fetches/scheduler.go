@@ -50,8 +50,6 @@ type Config struct {
 	Proposals    *proposals.Queue
 	// PredictStep executes the step on a record whose choices are all applied or queued for the log.
 	PredictStep func(*stateview.Transaction)
-	// PredictIntents executes the step on a record that ends with a guessed reply, only to request its intents.
-	PredictIntents func(*stateview.Transaction)
 }
 
 // Scheduler holds the pending fetches of a term.
@@ -105,8 +103,6 @@ type endpointQueue struct {
 	name   string
 	gate   endpointGate
 	writes writeLimiter
-	// previousReply is nil before the first successful one.
-	previousReply *programpb.Choice
 	// blockingCount counts the jobs that have left the backlog until the update of blockJobs is applied.
 	blockingCount int
 	// fresh holds the new requests. backlog holds retries, and the requests that deferFreshJobs has moved.
@@ -375,7 +371,6 @@ func (f *Scheduler) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 			job.predicted = previous.predicted
 		}
 		f.gate.HoldNewFetch(job, entry.FetchAttesters)
-		f.predictIntents(job)
 		previous = job
 	}
 	f.updateJobs(applied.PendingFetches)

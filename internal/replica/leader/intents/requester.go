@@ -37,10 +37,7 @@ type Requester struct {
 	// transactions holds those that await a decision with intents, by number. expiryQueue has them in order of creation.
 	transactions map[uint64]*transaction
 	expiryQueue  fifo.Queue[*transaction]
-	// predictions and predictionQueue are like those two.
-	predictions     map[uint64]*prediction
-	predictionQueue fifo.Queue[*prediction]
-	addresses       [][]byte
+	addresses    [][]byte
 }
 
 type stepCounter struct {
@@ -51,7 +48,7 @@ type stepCounter struct {
 // NewRequester must precede the first entry of the term, which it lets end the intents of all earlier leaders.
 func NewRequester(config Config) *Requester {
 	config.Proposals.ReserveEntry(0).ResetsIntents = true
-	return &Requester{Config: config, transactions: map[uint64]*transaction{}, predictions: map[uint64]*prediction{}}
+	return &Requester{Config: config, transactions: map[uint64]*transaction{}}
 }
 
 // RequestForStep asks for the intents that step, which is queued in entry, will need if it finishes its transaction.
@@ -93,7 +90,6 @@ func (r *Requester) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 	}
 	for i := range applied.Replays {
 		r.addTransaction(&applied.Replays[i])
-		r.removePrediction(applied.Replays[i].Number)
 	}
 	for r.stepCounters.Len() > 0 && r.stepCounters.Peek().entry == entry {
 		r.stepCounters.Pop().counter.releaseCounter(r.Loop.Now())
@@ -118,7 +114,6 @@ func (r *Requester) ReceiveFrame(group int, frame *peerpb.Frame, mayHaveLostRequ
 // HandleTick runs the timeouts, and renews the intents that are due.
 func (r *Requester) HandleTick(now time.Duration) {
 	r.expireTransactions(now)
-	r.expirePredictions(now)
 	for _, o := range r.owners {
 		if o.expireRequests(now) {
 			r.ProbeGroup(o.group)
