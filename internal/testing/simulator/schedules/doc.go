@@ -24,7 +24,9 @@
 //     TestCommitBetweenSamplesOfOneRead, TestReadsRaceWithCommits,
 //     TestPausedLeaderWakesAfterSuccessorCommitted, TestDeadlinePassesWhileParticipantIsPreparedAndDown.
 //   - Other tests: TestDeposedLeaderServesNoRead in consensus.
-//   - Simulator checks: read, money, lock.
+//   - Intents: TestCommitFollowsAReadThatHasMissedItsIntent, TestReservationWaitsForAReportedCredit,
+//     TestReservationWithoutADebitGetsAnIntent, TestAnswerFromALaterEpochMakesItsHomeCut, TestHotCounterMovesBetweenItsCommits.
+//   - Simulator checks: read, intent, money, lock.
 //   - Promise check: 2.*.
 //
 // # Replicas agree, or the transaction is refused
@@ -60,6 +62,8 @@
 //   - Scripted schedules: TestMinorityCommitsNothingAndDeadlinesAbortAfterwards, TestCommitsResumeInTime,
 //     TestGroupFailsInEachPhaseOfCommit, TestUnreachableGroupAffectsOnlyItsOwnTransactions,
 //     TestPublicationsForUnreachableSubscriberAreBounded, TestFailingReadsLeaveNoSessionsInOtherGroups.
+//   - Intents: TestUnusedIntentEndsInTime, TestSuccessorEndsTheIntentsOfADeadLeader,
+//     TestHotCounterIsCreditedWhileItsOwnerIsUnreachable, TestDecisionThatWaitsForOneOwnerPreparesAfterItsTimeout.
 //   - Other tests: TestFailoverTime, TestLeaderThatHearsNobodyIsReplaced in consensus.
 //   - Simulator checks: durability, time, liveness.
 //   - Promise check: 5.*.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxUnusedTime is for how long the guarantees let an unused intent last.
+	// maxUnusedTime is for how long the guarantees let an unused intent last, at round trips of up to 2 ms.
 	maxUnusedTime = 100 * time.Millisecond
 	// hotInterval between two commits makes a counter hot.
 	hotInterval = 10 * time.Millisecond
@@ -123,16 +123,25 @@ func (s *scenario) dropChunksAfterFirst(from, to int) {
 }
 
 func TestUnusedIntentEndsInTime(t *testing.T) {
-	for name, hasHotNeighbor := range map[string]bool{"alone": false, "behind a hot counter": true} {
+	for name, test := range map[string]struct {
+		hasHotNeighbor     bool
+		roundTrip, timeout time.Duration
+	}{
+		"alone":                {false, 2 * time.Millisecond, maxUnusedTime},
+		"behind a hot counter": {true, 2 * time.Millisecond, maxUnusedTime},
+		"at a distance":        {true, 22 * time.Millisecond, maxUnusedTime + 8*20*time.Millisecond},
+	} {
 		runSchedule(t, name, threeGroups, func(s *scenario) {
-			if hasHotNeighbor {
+			s.setRoundTrips(test.roundTrip)
+			s.World.RunFor(time.Second)
+			if test.hasHotNeighbor {
 				defer s.repeatCredit(s.newCredit())()
 			}
 			// The deadline precedes the decision.
 			credit, id := s.newCredit(), s.newName("expiring", homeGroup)
 			s.Start(id, script.ProgramName, newScript(credit), time.Millisecond)
 			s.runUntil("the intent is granted", func() bool { return s.hasIntent(credit) })
-			s.requireEndOfIntent(credit, maxUnusedTime)
+			s.requireEndOfIntent(credit, test.timeout)
 			s.requireOutcome(id, abortcode.Deadline)
 		})
 	}
@@ -263,6 +272,8 @@ func TestReservationWaitsForAReportedCredit(t *testing.T) {
 func TestHotCounterMovesBetweenItsCommits(t *testing.T) {
 	runSchedule(t, "", threeGroups, func(s *scenario) {
 		credit := s.newCredit()
+		// Some transactions are finished and undecided in every phase.
+		s.delayAttestations(3*hotInterval, s.listPeers(s.FindLeader(homeGroup))...)
 		stop := s.repeatCredit(credit)
 		s.beginMove(payerGroup, credit.Key)
 		s.waitForMove(payerGroup, credit.Key)

@@ -35,7 +35,8 @@ func init() {
 		{bug{"reservation-needs-no-intent", "replica/engine/intents/addresses.go", "!isListed && ", "!isListed && false && "},
 			scriptedTest{schedules, "TestReservationWithoutADebitGetsAnIntent"}},
 		{bug{"unchecked-direct-debit", tracker, "if e.Delta < 0 && ", "if false && "}, randomSteps},
-		{bug{"timestamp-is-always-shared", "replica/engine/exchange/direct_commit.go", "b.timestamp != s.Root.Clock", "b.timestamp == 0"}, scripts},
+		{bug{"commit-shares-earlier-timestamp", "replica/engine/exchange/direct_commit.go", "b.timestamp = s.Root.Clock + 1", "b.timestamp = s.Root.Clock"},
+			scriptedTest{}},
 		{bug{"decision-never-times-out", owner, "now-o.unanswered[0].sendTime >= answerTimeout", "false"},
 			scriptedTest{schedules, "TestDecisionThatWaitsForOneOwnerPreparesAfterItsTimeout"}},
 		{bug{"request-is-not-repeated", requester, "o.sentCount = 0", ""}, scriptedTest{schedules, "TestRequestIsRepeatedToTheOwnersNextLeader"}},
@@ -60,8 +61,8 @@ func init() {
 
 		// Shards move, and clusters are upgraded or restored.
 		{bug{"move-does-not-prepare", root, "s.home.PrepareAwaitingTransactions()", ""}, scriptedTest{schedules, "TestHotCounterMovesBetweenItsCommits"}},
-		{bug{"move-keeps-intents", root, "s.intentTracker.ResetStream(int(move.Source))", ""}, randomSteps},
-		{bug{"moving-counter-gets-intent", table, " && !t.shared.IsMoving(shard)", ""}, randomSteps},
+		{bug{"move-keeps-intents", root, "s.intentTracker.ResetStream(int(move.Source))", ""}, scripts},
+		{bug{"moving-counter-gets-intent", table, " && !t.shared.IsMoving(shard)", ""}, scripts},
 		{bug{"removed-group-keeps-intents", root, "s.intentTracker.ResetAllStreams()", ""}, scriptedTest{"replica/engine", "TestRemovedGroupLeavesNoIntent"}},
 		{bug{"seal-ignores-intents", "replica/engine/seal.go", "s.intents.GetCount() > 0", "false"}, scriptedTest{"replica/engine", "TestSealAwaitsTheEndOfAllIntents"}},
 		{bug{"point-omits-intents", tracker, "max(stream.IntentSequence, decision.IntentSequences[index])", "0"},
