@@ -43,12 +43,19 @@ func (s *scenario) requireEndOfIntent(credit script.Instruction, timeout time.Du
 	s.require(s.World.RunUntil(func() bool { return !s.hasIntent(credit) }, timeout), "the intent on %s lasts longer than %v", credit.Key, timeout)
 }
 
+// startAtLeader starts a transaction of homeGroup without the random backoffs of startScript.
+func (s *scenario) startAtLeader(credit script.Instruction) (id string) {
+	id = s.newName("credit", homeGroup)
+	s.submitOnce(s.FindLeader(homeGroup), &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{newStart(id, 0, credit)}})
+	return id
+}
+
 // repeatCredit starts a transaction of homeGroup with credit at each hotInterval, until stop is called.
 func (s *scenario) repeatCredit(credit script.Instruction) (stop func() (ids []string)) {
 	var ids []string
 	var startNext func()
 	startNext = func() {
-		ids = append(ids, s.startScript(homeGroup, credit))
+		ids = append(ids, s.startAtLeader(credit))
 		s.World.After(hotInterval, func() {
 			if startNext != nil {
 				startNext()
@@ -205,7 +212,7 @@ func TestSuccessorEndsTheIntentsOfADeadLeader(t *testing.T) {
 		// The step never commits, so nothing in the home's log tells of its request.
 		leader, credit := s.FindLeader(homeGroup), s.newCredit()
 		s.World.Partition(listIDs(leader), listIDs(s.listPeers(leader)...))
-		s.submitOnce(leader, &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{newStart(s.newName("lost", homeGroup), 0, credit)}})
+		s.startAtLeader(credit)
 		s.runUntil("the intent is granted", func() bool { return s.hasIntent(credit) })
 		stopNodes(leader)
 		s.waitForSuccessor(leader)
@@ -281,6 +288,7 @@ func TestHotCounterMovesBetweenItsCommits(t *testing.T) {
 		s.require(s.Checker.GetState(payeeGroup).GetIntentCount() == 0 && s.Checker.GetState(payerGroup).GetIntentCount() > 0,
 			"the intent has not followed its counter")
 		for _, id := range stop() {
+			s.Start(id, script.ProgramName, newScript(credit), 0) // The move may have refused it.
 			s.requireOutcome(id, committed)
 		}
 	})
