@@ -9,6 +9,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 - [Measuring the phases of a resumption](phases-of-a-resumption.md)
 - [Intents instead of prepares](intents.md)
+- [Requesting intents: reuse, floors and prediction](requests-for-intents.md)
 - [One population on several players](sharded-load.md)
 - [A model of intents and of reads in one pass](model-of-intents.md)
 

@@ -62,7 +62,7 @@ func init() {
 		// Shards move, and clusters are upgraded or restored.
 		{bug{"move-does-not-prepare", root, "s.home.PrepareAwaitingTransactions()", ""}, scriptedTest{schedules, "TestHotCounterMovesBetweenItsCommits"}},
 		{bug{"move-keeps-intents", root, "s.intentTracker.ResetStream(int(move.Source))", ""}, scripts},
-		{bug{"moving-counter-gets-intent", table, " && !t.shared.IsMoving(shard)", ""}, scripts},
+		{bug{"moving-counter-gets-intent", table, " && !t.shared.IsMoving(shard)", ""}, scriptedTest{"replica/engine", "TestMovedCounterLeavesNoIntentInItsSource"}},
 		{bug{"removed-group-keeps-intents", root, "s.intentTracker.ResetAllStreams()", ""}, scriptedTest{"replica/engine", "TestRemovedGroupLeavesNoIntent"}},
 		{bug{"seal-ignores-intents", "replica/engine/seal.go", "s.intents.GetCount() > 0", "false"}, scriptedTest{"replica/engine", "TestSealAwaitsTheEndOfAllIntents"}},
 		{bug{"point-omits-intents", tracker, "max(stream.IntentSequence, decision.IntentSequences[index])", "0"},
