@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxUnusedTime is for how long the guarantees let an unused intent last.
+	// maxUnusedTime is for how long the guarantees let an unused intent last, at round trips of up to 2 ms.
 	maxUnusedTime = 100 * time.Millisecond
 	// hotInterval between two commits makes a counter hot.
 	hotInterval = 10 * time.Millisecond
@@ -43,12 +43,19 @@ func (s *scenario) requireEndOfIntent(credit script.Instruction, timeout time.Du
 	s.require(s.World.RunUntil(func() bool { return !s.hasIntent(credit) }, timeout), "the intent on %s lasts longer than %v", credit.Key, timeout)
 }
 
+// startAtLeader starts a transaction of homeGroup without the random backoffs of startScript.
+func (s *scenario) startAtLeader(credit script.Instruction) (id string) {
+	id = s.newName("credit", homeGroup)
+	s.submitOnce(s.FindLeader(homeGroup), &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{newStart(id, 0, credit)}})
+	return id
+}
+
 // repeatCredit starts a transaction of homeGroup with credit at each hotInterval, until stop is called.
 func (s *scenario) repeatCredit(credit script.Instruction) (stop func() (ids []string)) {
 	var ids []string
 	var startNext func()
 	startNext = func() {
-		ids = append(ids, s.startScript(homeGroup, credit))
+		ids = append(ids, s.startAtLeader(credit))
 		s.World.After(hotInterval, func() {
 			if startNext != nil {
 				startNext()
@@ -123,16 +130,25 @@ func (s *scenario) dropChunksAfterFirst(from, to int) {
 }
 
 func TestUnusedIntentEndsInTime(t *testing.T) {
-	for name, hasHotNeighbor := range map[string]bool{"alone": false, "behind a hot counter": true} {
+	for name, test := range map[string]struct {
+		hasHotNeighbor     bool
+		roundTrip, timeout time.Duration
+	}{
+		"alone":                {false, 2 * time.Millisecond, maxUnusedTime},
+		"behind a hot counter": {true, 2 * time.Millisecond, maxUnusedTime},
+		"at a distance":        {true, 22 * time.Millisecond, maxUnusedTime + 8*20*time.Millisecond},
+	} {
 		runSchedule(t, name, threeGroups, func(s *scenario) {
-			if hasHotNeighbor {
+			s.setRoundTrips(test.roundTrip)
+			s.World.RunFor(time.Second)
+			if test.hasHotNeighbor {
 				defer s.repeatCredit(s.newCredit())()
 			}
 			// The deadline precedes the decision.
 			credit, id := s.newCredit(), s.newName("expiring", homeGroup)
 			s.Start(id, script.ProgramName, newScript(credit), time.Millisecond)
 			s.runUntil("the intent is granted", func() bool { return s.hasIntent(credit) })
-			s.requireEndOfIntent(credit, maxUnusedTime)
+			s.requireEndOfIntent(credit, test.timeout)
 			s.requireOutcome(id, abortcode.Deadline)
 		})
 	}
@@ -196,7 +212,7 @@ func TestSuccessorEndsTheIntentsOfADeadLeader(t *testing.T) {
 		// The step never commits, so nothing in the home's log tells of its request.
 		leader, credit := s.FindLeader(homeGroup), s.newCredit()
 		s.World.Partition(listIDs(leader), listIDs(s.listPeers(leader)...))
-		s.submitOnce(leader, &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{newStart(s.newName("lost", homeGroup), 0, credit)}})
+		s.startAtLeader(credit)
 		s.runUntil("the intent is granted", func() bool { return s.hasIntent(credit) })
 		stopNodes(leader)
 		s.waitForSuccessor(leader)
@@ -263,6 +279,8 @@ func TestReservationWaitsForAReportedCredit(t *testing.T) {
 func TestHotCounterMovesBetweenItsCommits(t *testing.T) {
 	runSchedule(t, "", threeGroups, func(s *scenario) {
 		credit := s.newCredit()
+		// Some transactions are finished and undecided in every phase.
+		s.delayAttestations(3*hotInterval, s.listPeers(s.FindLeader(homeGroup))...)
 		stop := s.repeatCredit(credit)
 		s.beginMove(payerGroup, credit.Key)
 		s.waitForMove(payerGroup, credit.Key)
@@ -270,6 +288,7 @@ func TestHotCounterMovesBetweenItsCommits(t *testing.T) {
 		s.require(s.Checker.GetState(payeeGroup).GetIntentCount() == 0 && s.Checker.GetState(payerGroup).GetIntentCount() > 0,
 			"the intent has not followed its counter")
 		for _, id := range stop() {
+			s.Start(id, script.ProgramName, newScript(credit), 0) // The move may have refused it.
 			s.requireOutcome(id, committed)
 		}
 	})
