@@ -2,6 +2,9 @@ package read
 
 import "slices"
 
+// A new measurement is 1/entryDelayWeight of Server.entryDelay.
+const entryDelayWeight = 16
+
 // arrivalWatcher follows the entries that had committed, but were not applied, when a request arrived.
 type arrivalWatcher struct {
 	commitIndex uint64
@@ -19,7 +22,11 @@ func (s *Server) confirmLeadership(timestamp int64, observe func(), done func(is
 		s.watchers = append(s.watchers, arrivalWatcher{commitIndex, observe})
 	}
 	if timestamp > s.config.State.GetClock() {
-		s.config.RaiseClock(timestamp, done)
+		startTime := s.config.Loop.Now()
+		s.config.RaiseClock(timestamp, func(isApplied bool) {
+			s.entryDelay += (s.config.Loop.Now() - startTime - s.entryDelay) / entryDelayWeight
+			done(isApplied)
+		})
 	} else {
 		s.config.ReadIndex(func(err error) { done(err == nil) })
 	}

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// Two rounds of queries are at least minRoundInterval apart, and intervalPerQuery for each query of the first.
-	minRoundInterval = time.Millisecond
-	intervalPerQuery = 100 * time.Microsecond
+	// These bound getRoundInterval.
+	minRoundInterval                         = time.Millisecond
+	minIntervalPerQuery, maxIntervalPerQuery = 50 * time.Microsecond, 200 * time.Microsecond
 	// A home that has not answered maxUnansweredQueries gets one query per tick.
 	maxUnansweredQueries = 32
 	// silenceTimeout is how long a home may be silent before a tick repeats its query, or looks for a way without its answer.
@@ -94,18 +94,23 @@ func (s *Server) sendRound() {
 	if s.isClosed {
 		return
 	}
-	q, now, presentTimestamp := &s.queries, s.config.Loop.Now(), s.getPresentTimestamp()
+	q, now := &s.queries, s.config.Loop.Now()
 	for _, home := range q.collecting {
 		home.isCollecting = false
 		if home.unansweredCount < maxUnansweredQueries || now-home.lastQueryTime >= silenceTimeout {
-			// A later clock than the sessions need costs nothing, and serves those whose timestamp rises.
-			home.query.Id, home.query.Timestamp = q.nextID, max(home.query.Timestamp, presentTimestamp)
-			home.unansweredCount, home.lastQueryTime = home.unansweredCount+1, now
+			home.query.Id, home.unansweredCount, home.lastQueryTime = q.nextID, home.unansweredCount+1, now
 			s.config.Peers.SendToLeader(home.group, &peerpb.Frame{CommitQueries: []*peerpb.CommitQuery{&home.query}})
 		}
 	}
-	q.nextSendTime = now + max(minRoundInterval, time.Duration(len(q.collecting))*intervalPerQuery)
+	q.nextSendTime = now + s.getRoundInterval(len(q.collecting))
 	q.nextID, q.collecting = q.nextID+1, q.collecting[:0]
+}
+
+// getRoundInterval returns the pause after a round of queryCount queries. A query that waits for longer than an entry takes to commit
+// finds decisions above its timestamp, and causes a second pass. So the pause follows the delay of entries, which also spares a busy owner.
+func (s *Server) getRoundInterval(queryCount int) time.Duration {
+	count := time.Duration(queryCount)
+	return max(minRoundInterval, count*minIntervalPerQuery, min(s.entryDelay*2/5, count*maxIntervalPerQuery))
 }
 
 func (s *Server) receiveAnswer(group int, received *peerpb.CommitAnswer) {

@@ -25,9 +25,9 @@ const (
 	closingTimestamp = -1
 	// maxSessionItems bounds the addresses and the awaited homes of all open sessions.
 	maxSessionItems = 1 << 20
-	// timestampLead is about the time that a read takes to reach the homes. The commits that they decide meanwhile would
-	// otherwise cost a second pass.
-	timestampLead = 2 * time.Millisecond
+	// timestampLead exceeds the time that a read usually takes to reach the homes. The commits that they decide meanwhile
+	// would otherwise cost a second pass.
+	timestampLead = 4 * time.Millisecond
 	// maxCoordinatorLead bounds how far the clock of a coordinator raises that of an owner beyond the owner's own time.
 	maxCoordinatorLead = 10 * time.Millisecond
 
@@ -89,6 +89,8 @@ type Server struct {
 	// appliedIndex is the argument of the last HandleApplied.
 	appliedIndex uint64
 	watchers     []arrivalWatcher
+	// entryDelay is the moving average of the time that RaiseClock takes.
+	entryDelay time.Duration
 	// itemCount is what maxSessionItems bounds.
 	itemCount                    int
 	smallSessions, largeSessions samplingQueue

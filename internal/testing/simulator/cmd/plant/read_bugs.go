@@ -14,7 +14,7 @@ func init() {
 		test scriptedTest
 	}{
 		{bug{"read-without-read-index", leadership, "s.config.ReadIndex(func(err error) { done(err == nil) })", "done(true)"}, scriptedTest{}},
-		{bug{"read-does-not-raise-clock", leadership, "s.config.RaiseClock(timestamp, done)", "s.config.RaiseClock(0, done)"}, race},
+		{bug{"read-does-not-raise-clock", leadership, "s.config.RaiseClock(timestamp,", "s.config.RaiseClock(0,"}, race},
 		{bug{"read-misses-committed-entry", leadership, "commitIndex > s.appliedIndex", "false"}, race},
 		{bug{"later-pass-does-not-raise-clock", session, "if s.config.State.GetClock() >= session.timestamp {\n\t\ts.handleOwnLog", "if true {\n\t\ts.handleOwnLog"}, race},
 		{bug{"later-pass-keeps-answers", session, "wait.answer.clock < session.timestamp", "false"}, race},
