@@ -130,7 +130,8 @@ func grantIntentsAtOnce(c *cluster) {
 				c.next[home].Decisions = append(c.next[home].Decisions, decision)
 			}
 		}
-		if entryCounts[home]++; entryCounts[home]%entriesPerID == 0 && len(requested[home]) > 0 {
+		entryCounts[home]++
+		if entryCounts[home]%entriesPerID == 0 && len(requested[home]) > 0 {
 			clear(requested[home])
 			for owner := range c.states {
 				c.next[home].IntentFloors = append(c.next[home].IntentFloors, &enginepb.IntentFloor{Group: uint32(owner), Floor: id + 1})

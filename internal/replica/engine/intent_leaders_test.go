@@ -100,7 +100,8 @@ func (l *intentLeaders) handleResult(group int, entry *enginepb.Entry, result *R
 	leader.undecided = slices.DeleteFunc(leader.undecided, func(t undecidedTransaction) bool { return l.tryDecide(group, t) })
 	for owner := range l.states {
 		if floor := leader.nextIDs[owner]; floor > state.GetStream(owner).IntentFloor {
-			if l.next[group].Audit = true; l.random.IntN(6) == 0 {
+			l.next[group].Audit = true
+			if l.random.IntN(6) == 0 {
 				l.next[group].IntentFloors = append(l.next[group].IntentFloors, &enginepb.IntentFloor{Group: uint32(owner), Floor: floor - l.random.Uint64N(2)})
 			}
 		}

@@ -187,7 +187,8 @@ func TestRandomCounterStepsUnderIntents(t *testing.T) {
 				if hasMoves && g.IntN(8) == 0 {
 					c.requestRandomMoves(g.Rand, g.listKeys())
 				}
-				if c.runRound(); seed%4 == 1 && g.IntN(40) == 0 {
+				c.runRound()
+				if seed%4 == 1 && g.IntN(40) == 0 {
 					c.convertStates(func(*exportpb.Batch) {})
 					l.restartLeaders()
 					isConverted = true
@@ -277,7 +278,8 @@ func TestChunksOfOneEntryPrecedeItsLaterTimestamps(t *testing.T) {
 			credited := addresses[index*effectCount%counterCount:][:effectCount]
 			c.startCredits(0, 1, 1, credited...)
 			start := c.next[0].Starts[index]
-			if start.Id = c.findKey(index, 0); hasRequests {
+			start.Id = c.findKey(index, 0)
+			if hasRequests {
 				read := &programpb.Operation{Kind: progress.OperationRead, Address: credited[0]}
 				lastSteps[start.Id], start.Step.Progress = start.Step.Progress, wire.Encode(&programpb.Step{Operations: []*programpb.Operation{read}})
 			}
