@@ -45,7 +45,7 @@ A test had a correct program that loops only on such a reply. Its 640 transactio
 | A counter that nothing has needed for 50 ms is overdue. The needed intents below it are renewed, and the floor follows their answer. | A floor is one number, so one hot counter or slow replay would otherwise keep all later intents alive. |
 | A hot counter that has been idle for 25 ms is renewed, and ends only after that answer. | The top carrier pauses for 50 ms in a given home every few seconds. A fixed timeout would lose its intent early in any outage. |
 | Every ID is overdue after 100 to 200 ms. | See the second failure below. |
-| A decision prepares after a refusal, or 400 ms after an unanswered request. | The wait then becomes replicated state, which the outbox limits bound. Nothing is requested twice for one decision, so a slow owner causes no livelock. |
+| A decision prepares after a refusal, or 400 ms after an unanswered request. | The wait then becomes replicated state, which the outbox limits bound. An expired request is not repeated for the decision, so a slow owner causes no livelock. |
 
 ## Failures
 

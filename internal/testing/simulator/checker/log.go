@@ -202,9 +202,9 @@ func (c *Checker) ObserveSnapshot(node platform.NodeID, stateHash uint64) {
 
 // findSeed returns the position in tail of the first intact seedFragmentBytes of seed, or len(tail). The framing and the
 // compression of the log can each split the seed at any byte.
-func findSeed(tail, seed []byte) (position int) {
+func findSeed(tail, seed []byte) int {
 	for ; len(seed) >= seedFragmentBytes; seed = seed[1:] {
-		if position = bytes.Index(tail, seed[:seedFragmentBytes]); position >= 0 {
+		if position := bytes.Index(tail, seed[:seedFragmentBytes]); position >= 0 {
 			return position
 		}
 	}
