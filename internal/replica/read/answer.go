@@ -95,6 +95,3 @@ func (a *homeAnswer) getDecidedTimestamp(sampledSequence uint64) int64 {
 	}
 	return a.lastDecidedTimestamp
 }
-
-// dropChanges makes the sessions of the answer wait for their own log instead.
-func (a *homeAnswer) dropChanges() { a.baseSequence, a.changes = a.lastSequence, nil }

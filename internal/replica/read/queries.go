@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 )
 
@@ -25,8 +26,6 @@ type homeQueries struct {
 	// The rounds have the IDs from firstID on. nextID is that of the next one.
 	firstID, nextID uint64
 	nextSendTime    time.Duration
-	// These are the answers with changes since the last tick, and since the one before.
-	newAnswers, oldAnswers []*homeAnswer
 }
 
 type queriedHome struct {
@@ -36,7 +35,7 @@ type queriedHome struct {
 	// query is the last one, or the next one while isCollecting is set. Its timestamp never decreases.
 	query                        peerpb.CommitQuery
 	isCollecting                 bool
-	unansweredCount              int
+	queriedSlot, unansweredCount int
 	lastQueryTime, lastProbeTime time.Duration
 }
 
@@ -99,6 +98,7 @@ func (s *Server) sendRound() {
 		home.isCollecting = false
 		if home.unansweredCount < maxUnansweredQueries || now-home.lastQueryTime >= silenceTimeout {
 			home.query.Id, home.unansweredCount, home.lastQueryTime = q.nextID, home.unansweredCount+1, now
+			home.queriedSlot = s.config.Peers.GetLeaderSlot(home.group)
 			s.config.Peers.SendToLeader(home.group, &peerpb.Frame{CommitQueries: []*peerpb.CommitQuery{&home.query}})
 		}
 	}
@@ -127,9 +127,6 @@ func (s *Server) receiveAnswer(group int, received *peerpb.CommitAnswer) {
 		}
 		if answer == nil {
 			answer = s.decodeAnswer(group, received)
-			if len(answer.changes) > 0 {
-				q.newAnswers = append(q.newAnswers, answer)
-			}
 		}
 		s.recordAnswer(wait, answer)
 	}
@@ -139,14 +136,22 @@ func (s *Server) receiveAnswer(group int, received *peerpb.CommitAnswer) {
 	home.unansweredCount = 0
 }
 
-// repeatQueries is called at each tick. It also bounds the memory of the answers that wait for a silent home.
-func (s *Server) repeatQueries(now time.Duration) {
-	q := &s.queries
-	for _, answer := range q.oldAnswers {
-		answer.dropChanges()
+// followLeader repeats the query for the group of from at once, if frame shows that its receiver has been replaced.
+func (s *Server) followLeader(from platform.NodeID, frame *peerpb.Frame) {
+	if from.Group >= len(s.queries.homes) || s.queries.homes[from.Group].waits.Len() == 0 {
+		return
 	}
-	q.oldAnswers, q.newAnswers = q.newAnswers, nil
-	for _, home := range q.homes {
+	// A leader is known before it answers queries, and probes all groups once it does.
+	home, leaderSlot := s.queries.homes[from.Group], s.config.Peers.GetLeaderSlot(from.Group)
+	if leaderSlot != home.queriedSlot || frame.Probe && from.Slot == leaderSlot {
+		home.unansweredCount = 0
+		s.addToRound(home)
+	}
+}
+
+// repeatQueries is called at each tick.
+func (s *Server) repeatQueries(now time.Duration) {
+	for _, home := range s.queries.homes {
 		for home.waits.Len() > 0 && home.waits.Peek().session == nil {
 			home.waits.Pop()
 		}

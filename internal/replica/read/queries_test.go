@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/platform"
 )
 
 // newPreparedFixture has a transaction of the home that is prepared in the owner.
@@ -201,21 +203,33 @@ func TestReadNeedsNoAnswerOfAHomeWhoseCommitHasArrived(t *testing.T) {
 	f.expectSnapshot(50, 105, 100)
 }
 
-func TestOldAnswerKeepsNoChanges(t *testing.T) {
+func TestQueryIsRepeatedAtTheProbeOfANewLeader(t *testing.T) {
 	f := newPreparedFixture(t)
-	f.home.sendCommit(5, 15, true)
-	f.groups[1].isSilent = true
-	f.startRead(accounts, 10*messageDelay)
-	answer := f.owner.server.byAge.Peek().waits[0].answer
-	for _, expectedCount := range []int{1, 0} {
-		f.owner.server.HandleTick(f.loop.Now())
-		if len(answer.changes) != expectedCount {
-			t.Fatalf("the answer has %d changes, expected %d", len(answer.changes), expectedCount)
+	f.home.isSilent = true
+	f.startRead(accounts, 0)
+	f.requireWaiting()
+	f.home.isSilent = false
+	f.owner.server.ReceiveFrame(platform.NodeID{Group: homeGroup}, &peerpb.Frame{Probe: true})
+	f.expectSnapshot(presentTimestamp, 100, 100)
+}
+
+func TestWaitingSessionKeepsAnAnswerUntilItsChunksAreApplied(t *testing.T) {
+	for _, isApplied := range []bool{false, true} {
+		f := newPreparedFixture(t)
+		f.home.sendCommit(5, 15, true)
+		f.groups[1].isSilent = true
+		f.startRead(accounts, 2*silenceTimeout)
+		if isApplied {
+			f.owner.receiveCommit(5, 15)
 		}
+		f.owner.server.HandleTick(f.loop.Now())
+		if waitCount := len(f.owner.server.byAge.Peek().waits); (waitCount == 0) != isApplied {
+			t.Fatalf("the session has %d waits with isApplied %t", waitCount, isApplied)
+		}
+		f.groups[1].isSilent, f.groups[1].clock = false, 50
+		f.world.RunFor(readResendInterval)
+		f.expectSnapshot(50, 105, 100)
 	}
-	f.groups[1].isSilent, f.groups[1].clock = false, 50
-	f.world.RunFor(readResendInterval)
-	f.expectSnapshot(50, 105, 100)
 }
 
 // The answer of the previous home says nothing about a commit in the next one.

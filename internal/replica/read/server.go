@@ -148,6 +148,7 @@ func (s *Server) ReceiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 	for _, answer := range frame.CommitAnswers {
 		s.receiveAnswer(from.Group, answer)
 	}
+	s.followLeader(from, frame)
 }
 
 func (s *Server) receiveRequest(from platform.NodeID, request *peerpb.ReadRequest) {

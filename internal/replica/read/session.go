@@ -248,20 +248,21 @@ func (s *Server) resumeBlockedSessions() {
 	}
 }
 
-// dropObsoleteWaits lets a session continue without the silent homes whose commits it has all applied.
+// dropObsoleteWaits forgets the homes whose commits the log has by now. So a session can continue without a silent home, and one that
+// has to wait for it keeps no other answers.
 func (s *Server) dropObsoleteWaits(session *readSession) {
-	if !session.hasReachedTimestamp || session.isAnswered {
+	if !session.hasReachedTimestamp {
 		return
 	}
 	waitCount := len(session.waits)
 	s.removeWaits(session, func(wait *homeWait) bool {
-		if wait.answer != nil && wait != session.blocker || s.mayLackCommit(wait) {
+		if wait.answer != nil {
+			return s.hasAppliedAnswer(wait) || wait == session.blocker && !s.mayLackCommit(wait)
+		} else if s.mayLackCommit(wait) {
 			return false
 		}
-		if wait.answer == nil {
-			session.awaitedCount--
-		}
-		if wait.answer == nil && wait.isSampled {
+		session.awaitedCount--
+		if wait.isSampled { // The clock covers whatever the home had decided.
 			session.minTimestamp = max(session.minTimestamp, s.config.State.GetClock())
 		}
 		return true
@@ -270,6 +271,11 @@ func (s *Server) dropObsoleteWaits(session *readSession) {
 		session.view, session.blocker = nil, nil
 		s.advanceSession(session)
 	}
+}
+
+func (s *Server) hasAppliedAnswer(wait *homeWait) bool {
+	state := s.config.State
+	return state.GetLastHandled(wait.home) >= wait.answer.lastSequence && !state.HasDeferredCommit(wait.home, wait.session.timestamp)
 }
 
 // mayLackCommit requires that the clock has reached the timestamp, so that an address stays clear.

@@ -77,6 +77,22 @@ func TestReadWaitsForSilentHome(t *testing.T) {
 	})
 }
 
+func TestReadEndsSoonAfterItsHomeHasANewLeader(t *testing.T) {
+	const maxDelay = 50 * time.Millisecond
+	runSchedule(t, "", threeGroups, func(s *scenario) {
+		accounts := s.commitWithoutPayee()
+		stopped := s.failGroup(homeGroup, false)
+		waiting := s.readOnce(s.WaitForLeader(payeeGroup), accounts[1])
+		s.runUntil("the home has a leader", func() bool { return s.FindLeader(homeGroup) != nil })
+		electionTime := s.World.Now()
+		s.requireRead(waiting, 35)
+		delay := s.World.Now() - electionTime
+		s.require(delay <= maxDelay, "the read ends %v after the election, expected at most %v", delay, maxDelay)
+		s.dropMessages()
+		restartNodes(stopped...)
+	})
+}
+
 func TestCommitBetweenSamplesOfOneRead(t *testing.T) {
 	for name, test := range map[string]struct {
 		// payerOffset is the error of the clocks of the payer's group.
