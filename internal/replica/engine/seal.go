@@ -90,6 +90,8 @@ func (s *State) DescribeUnsettledWork() string {
 		return "prepared transactions"
 	case s.intents.GetCount() > 0:
 		return "intents of other groups"
+	case s.GetFirstUnarchivedAbortNumber() != math.MaxInt64:
+		return "aborts that the archive lacks"
 	case s.home.AwaitsDecisions():
 		return "transactions without a verdict"
 	}
@@ -147,7 +149,7 @@ func (s *State) modifyOutsideLog(numbers []uint64, modify func(number uint64)) *
 
 // newSettlingEntry returns an entry with all chunks and acknowledgments that are in flight to this group.
 func (s *State) newSettlingEntry(states []*State, change *enginepb.PhaseChange) *enginepb.Entry {
-	entry := &enginepb.Entry{PhaseChange: change, ControlAllowance: settlingAllowance, BacklogAllowance: settlingAllowance}
+	entry := &enginepb.Entry{PhaseChange: change, ControlAllowance: settlingAllowance, BacklogAllowance: settlingAllowance, ArchivedAbortCount: math.MaxInt64}
 	for source, sender := range iterateStates(states) {
 		if source >= s.shared.GroupCount {
 			continue // This group has yet to learn of the sender.

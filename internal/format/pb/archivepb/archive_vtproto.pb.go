@@ -53,9 +53,12 @@ func (m *Point) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
-		dAtA[i] = 0x1
+		dAtA[i] = 0x58
+	}
+	if m.AbortCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbortCount))
 		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0x50
 	}
 	if len(m.RemovedGroups) > 0 {
 		var pksize2 int
@@ -504,8 +507,11 @@ func (m *Point) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.AbortCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbortCount))
+	}
 	if m.Sequence != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -920,7 +926,26 @@ func (m *Point) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedGroups", wireType)
 			}
-		case 20:
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbortCount", wireType)
+			}
+			m.AbortCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbortCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
 			}
@@ -2168,7 +2193,26 @@ func (m *Point) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedGroups", wireType)
 			}
-		case 20:
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbortCount", wireType)
+			}
+			m.AbortCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbortCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
 			}
