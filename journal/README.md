@@ -12,6 +12,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Requesting intents: reuse, floors and prediction](requests-for-intents.md)
 - [One population on several players](sharded-load.md)
 - [A model of intents and of reads in one pass](model-of-intents.md)
+- [Reads in one pass](reads-in-one-pass.md)
 
 ### Format 6
 
