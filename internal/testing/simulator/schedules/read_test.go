@@ -147,7 +147,9 @@ type readRace struct {
 	*scenario
 	accounts, mapKeys []string
 	// delays has the present delay of each kind of traffic between two groups.
-	delays        map[readRaceLink]time.Duration
+	delays map[readRaceLink]time.Duration
+	// preparesAll makes each transaction prepare.
+	preparesAll   bool
 	snapshotCount int
 }
 
@@ -189,10 +191,10 @@ func (r *readRace) changeConditions() {
 func (r *readRace) startTransaction() {
 	var instructions []script.Instruction
 	payer, payee := r.accounts[r.drawGroup()], r.accounts[r.drawGroup()]
-	switch r.World.Random().IntN(6) { // The others commit under intents.
-	case 0:
+	switch kind := r.World.Random().IntN(6); { // The others commit under intents.
+	case kind == 0 || r.preparesAll:
 		instructions = append(instructions, r.newPreparedCredit(r.drawGroup()))
-	case 1:
+	case kind == 1:
 		instructions = append(instructions, script.Instruction{Kind: script.KindSetLatest, Key: r.mapKeys[r.drawGroup()], Amount: 1})
 	}
 	r.startScript(r.drawGroup(), append(instructions, newTransfer(payer, payee, 1))...)
@@ -213,11 +215,11 @@ func (r *readRace) startRead() {
 func TestReadsRaceWithCommits(t *testing.T) {
 	const roundCount, readsPerRound = 12, 60
 	for _, test := range []struct {
-		transactionsPerRound int
-		movesShards          bool
-	}{{3, false}, {20, false}, {10, true}} {
+		transactionsPerRound     int
+		movesShards, preparesAll bool
+	}{{3, false, false}, {6, false, true}, {20, false, false}, {10, true, false}} {
 		runSchedule(t, fmt.Sprintf("%+v", test), threeGroups, func(s *scenario) {
-			r := &readRace{scenario: s, delays: map[readRaceLink]time.Duration{}}
+			r := &readRace{scenario: s, delays: map[readRaceLink]time.Duration{}, preparesAll: test.preparesAll}
 			for group := range s.GetGroupCount() {
 				r.accounts, r.mapKeys = append(r.accounts, s.createAccount(group, 1<<20)), append(r.mapKeys, s.newName("key", group))
 			}
