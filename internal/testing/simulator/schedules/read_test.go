@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
@@ -94,6 +95,23 @@ func TestReadEndsSoonAfterItsHomeHasANewLeader(t *testing.T) {
 	})
 }
 
+// The clocks of the payee's group are ahead, so the home would otherwise commit at the timestamp of that prepare, below the read's.
+func TestReadAsksTheHomeOfAPrepareThatIsInFlight(t *testing.T) {
+	runSchedule(t, "", threeGroups, func(s *scenario) {
+		accounts, source := s.createTransferAccounts(), s.createAccount(homeGroup, 30)
+		s.setClockOffsets(payeeGroup, 300*time.Millisecond)
+		for _, node := range s.GetGroup(payeeGroup) {
+			node.SetLogDelay(50 * time.Millisecond)
+		}
+		write := script.Instruction{Kind: script.KindSetLatest, Key: s.newName("key", payeeGroup), Amount: 1}
+		id := s.startScript(homeGroup, newTransfer(source, accounts[1], 30), write)
+		s.injectAtEntry(&s.Hooks.OnProposal, payeeGroup, hasPrepare, func(*simulator.Node) {})
+		racing := s.waitForRead(s.readOnce(s.FindLeader(payeeGroup), accounts...))
+		s.require(racing.err == nil, "the read fails with %v", racing.err)
+		s.requireOutcome(id, committed)
+	})
+}
+
 func TestCommitBetweenSamplesOfOneRead(t *testing.T) {
 	for name, test := range map[string]struct {
 		// payerOffset is the error of the clocks of the payer's group.
@@ -147,9 +165,7 @@ type readRace struct {
 	*scenario
 	accounts, mapKeys []string
 	// delays has the present delay of each kind of traffic between two groups.
-	delays map[readRaceLink]time.Duration
-	// preparesAll makes each transaction prepare.
-	preparesAll   bool
+	delays        map[readRaceLink]time.Duration
 	snapshotCount int
 }
 
@@ -191,10 +207,10 @@ func (r *readRace) changeConditions() {
 func (r *readRace) startTransaction() {
 	var instructions []script.Instruction
 	payer, payee := r.accounts[r.drawGroup()], r.accounts[r.drawGroup()]
-	switch kind := r.World.Random().IntN(6); { // The others commit under intents.
-	case kind == 0 || r.preparesAll:
+	switch r.World.Random().IntN(6) { // The others commit under intents.
+	case 0:
 		instructions = append(instructions, r.newPreparedCredit(r.drawGroup()))
-	case kind == 1:
+	case 1:
 		instructions = append(instructions, script.Instruction{Kind: script.KindSetLatest, Key: r.mapKeys[r.drawGroup()], Amount: 1})
 	}
 	r.startScript(r.drawGroup(), append(instructions, newTransfer(payer, payee, 1))...)
@@ -215,11 +231,11 @@ func (r *readRace) startRead() {
 func TestReadsRaceWithCommits(t *testing.T) {
 	const roundCount, readsPerRound = 12, 60
 	for _, test := range []struct {
-		transactionsPerRound     int
-		movesShards, preparesAll bool
-	}{{3, false, false}, {6, false, true}, {20, false, false}, {10, true, false}} {
+		transactionsPerRound int
+		movesShards          bool
+	}{{3, false}, {20, false}, {10, true}} {
 		runSchedule(t, fmt.Sprintf("%+v", test), threeGroups, func(s *scenario) {
-			r := &readRace{scenario: s, delays: map[readRaceLink]time.Duration{}, preparesAll: test.preparesAll}
+			r := &readRace{scenario: s, delays: map[readRaceLink]time.Duration{}}
 			for group := range s.GetGroupCount() {
 				r.accounts, r.mapKeys = append(r.accounts, s.createAccount(group, 1<<20)), append(r.mapKeys, s.newName("key", group))
 			}
