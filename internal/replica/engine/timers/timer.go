@@ -85,7 +85,7 @@ const (
 	Archival     Kind = 96 // An aborted transaction's wait for the archive. Its time is Ending.abort_number.
 	SourceAbort  Kind = 97 // The repetition of an abort that followed the cut of a restore. It may outlast its transaction.
 
-	IntentSuspension Kind = 97 // The end of the time in which a counter refuses intents, by address hash.
+	IntentSuspension Kind = 120 // The end of the time in which a counter refuses intents, by address hash.
 
 	ExpiredMessages Kind = 110 // The deletion of the expired messages that are kept for delayed waits.
 
