@@ -34,6 +34,7 @@ var (
 	roundCount   = flag.Int("rounds", 1, "inject every selected fault `COUNT` times")
 	faultPattern = flag.String("faults", "^(kill a leader|pause a leader|move)$", "inject the faults that match `REGEXP`; . selects all")
 	clientCount  = flag.Int("clients", 8, "the `COUNT` of clients that transfer between shared keys")
+	roundTrip    = flag.Duration("round-trip", 0, "add `DURATION` to the round trip between nodes")
 )
 
 // check is one run on one cluster.
@@ -96,7 +97,7 @@ func newCheck(t *testing.T, executable string) *check {
 
 func (c *check) startCluster(config localcluster.Config) {
 	var err error
-	config.Binary = c.executable
+	config.Binary, config.NodeArguments = c.executable, []string{"--inject-round-trip", roundTrip.String()}
 	c.nodes, err = localcluster.Start(c.ctx, config)
 	testkit.RequireNoError(c, err)
 	c.Cleanup(c.nodes.Stop)
