@@ -62,6 +62,7 @@ func TestCountersAndReadsStayExactUnderFaults(t *testing.T) {
 	}
 	stopWorkload()
 	c.verifyRecord()
+	c.verifyDurations()
 	c.verifyHealth()
 	c.nodes.Stop()
 	for _, restored := range c.restores {

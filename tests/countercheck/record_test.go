@@ -209,7 +209,6 @@ func (c *check) verifyRecord() {
 	for _, read := range c.reads {
 		c.verifyRead(read, changes)
 	}
-	c.verifyDurations()
 }
 
 func (c *check) verifyRead(read recordedRead, changes map[string][]change) {

@@ -67,6 +67,7 @@ func (c *check) verifyRestore(restored restoredCluster) {
 		time.Sleep(time.Second)
 		stopWorkload()
 		r.verifyRecord()
+		r.verifyDurations()
 		r.verifyHealth()
 	})
 }
