@@ -6,7 +6,10 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -20,6 +23,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
+	"github.com/gendry-freight/reprise/tests/countercheck/schema"
 )
 
 const (
@@ -97,6 +101,12 @@ func newCheck(t *testing.T, executable string) *check {
 }
 
 func (c *check) startCluster(config localcluster.Config) {
+	echo := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // The node repeats a request that it has not sent completely.
+		_, _ = writer.Write(body)
+	}))
+	c.Cleanup(echo.Close)
+	config.Endpoints = map[string]topology.Endpoint{schema.Endpoint: {URL: echo.URL, ReadOnly: new(true)}}
 	var err error
 	config.Binary, config.NodeArguments = c.executable, []string{"--inject-round-trip", roundTrip.String()}
 	c.nodes, err = localcluster.Start(c.ctx, config)

@@ -102,7 +102,9 @@ func (c *check) runTransfer() {
 		transfer.ReadKey = drawKey()
 	case 5, 6:
 		transfer.Sleep = rand.N(200 * time.Millisecond)
-	case 7:
+	case 7, 8, 9:
+		transfer.FetchedKey = drawKey()
+	case 10:
 		for range 40 {
 			transfer.Credits[drawKey()] = 1
 		}

@@ -11,6 +11,7 @@ import (
 var (
 	balances = reprise.NewCounter(schema.Counter)
 	versions = reprise.NewMap[string, int64](schema.Map)
+	echo     = reprise.NewEndpoint[string, string](schema.Endpoint)
 )
 
 func applyOperation(tx *reprise.Tx, operation schema.Operation) (result schema.Result, err error) {
@@ -27,6 +28,17 @@ func applyOperation(tx *reprise.Tx, operation schema.Operation) (result schema.R
 	}
 	if operation.Sleep > 0 {
 		tx.Sleep(operation.Sleep)
+	}
+	if operation.FetchedKey != "" {
+		key, fetchErr := echo.Fetch(tx, operation.FetchedKey)
+		if fetchErr != nil {
+			return result, fetchErr
+		}
+		for operation.LoopsOnOtherReply && key != operation.FetchedKey {
+			result.ReadAmount++
+		}
+		err = errors.Join(err, balances.Add(tx, key, 1))
+		result.Deltas[key]++
 	}
 	for key, amount := range reprise.SortByKey(operation.Credits) {
 		err = errors.Join(err, balances.Add(tx, key, amount))

@@ -3,11 +3,13 @@ package schema
 
 import "time"
 
-// The names of the program, its counter and its map. The map has the one key VersionKey, which no counter has.
+// The names of the program, its counter, its map and an endpoint that echoes each request.
+// The map has the one key VersionKey, which no counter has.
 const (
 	Program    = "apply"
 	Counter    = "balances"
 	Map        = "versions"
+	Endpoint   = "echo"
 	VersionKey = "version"
 )
 
@@ -19,7 +21,11 @@ type Operation struct {
 	Source              string
 	Reserved, Withdrawn int64
 	Sleep               time.Duration
-	Credits             map[string]int64
+	// FetchedKey, unless empty, is sent to the endpoint, and the key in the reply gets a credit of 1.
+	FetchedKey string
+	// LoopsOnOtherReply makes the program loop forever unless that reply is FetchedKey.
+	LoopsOnOtherReply bool
+	Credits           map[string]int64
 	// IncrementsVersion takes a lock, so that the transaction has to prepare.
 	IncrementsVersion bool
 	// Child is started under the ID from GetChildID. NextStage continues the transaction.
