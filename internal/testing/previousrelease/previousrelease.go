@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
+	"github.com/gendry-freight/reprise/internal/testing/testbuild"
 )
 
 // Release is the commit of a release.
@@ -34,10 +35,6 @@ const (
 // as "cmd/reprise". A package that the release lacks is taken from the working tree, and linked with the release's
 // packages. flags are passed to go build.
 func (r Release) Build(ctx context.Context, outputPath, packagePath string, flags ...string) error {
-	outputPath, err := filepath.Abs(outputPath)
-	if err != nil {
-		return err
-	}
 	sourceDirectory, err := os.MkdirTemp("", "reprise-previous-")
 	if err != nil {
 		return err
@@ -47,9 +44,7 @@ func (r Release) Build(ctx context.Context, outputPath, packagePath string, flag
 		return err
 	}
 	// With -trimpath, the build cache does not depend on sourceDirectory.
-	arguments := append([]string{"build", "-trimpath", "-buildvcs=false", "-o", outputPath}, flags...)
-	_, err = runCommand(ctx, sourceDirectory, "go", append(arguments, "./"+packagePath)...)
-	return err
+	return testbuild.Build(ctx, sourceDirectory, outputPath, "./"+packagePath, append([]string{"-trimpath"}, flags...)...)
 }
 
 // BuildBridge writes bridge to directory, where a reprise executable of that directory finds it.
@@ -62,8 +57,14 @@ func (r Release) RunTests(ctx context.Context, sourceDirectory, pattern string, 
 	if err := r.extractSource(ctx, sourceDirectory, "."); err != nil {
 		return nil, err
 	}
-	command := exec.CommandContext(ctx, "go", append([]string{"test", "-trimpath", "-vet=off", "-v", "-run", pattern}, packagePaths...)...)
+	gitDirectory, err := runCommand(ctx, "", "git", "rev-parse", "--absolute-git-dir")
+	if err != nil {
+		return nil, err
+	}
+	command := exec.CommandContext(ctx, "go", append([]string{"test", "-trimpath", "-vet=off", "-buildvcs=false", "-p=1", "-timeout=0", "-v", "-run", pattern}, packagePaths...)...)
 	command.Dir = sourceDirectory
+	// Those tests build earlier releases too.
+	command.Env = append(os.Environ(), "GIT_DIR="+string(bytes.TrimSpace(gitDirectory)), "GIT_WORK_TREE="+sourceDirectory)
 	return command.CombinedOutput()
 }
 
