@@ -21,6 +21,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/testing/testbuild"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 	"github.com/gendry-freight/reprise/tests/countercheck/schema"
@@ -76,10 +77,7 @@ func TestCountersAndReadsStayExactUnderFaults(t *testing.T) {
 
 func startCheck(t *testing.T) *check {
 	directory := t.TempDir()
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-s", "-o", directory, "../../cmd/reprise", "./program").CombinedOutput()
-	if err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	testkit.RequireNoError(t, testbuild.BuildAll(t.Context(), directory, "../../cmd/reprise", "./program"))
 	c := newCheck(t, filepath.Join(directory, "reprise"))
 	c.archiveURL = "file://" + t.TempDir()
 	c.startCluster(localcluster.Config{
