@@ -4,7 +4,7 @@
 never trimmed an outbox, and applied each received commit at once. Those cases had only arguments.
 
 **Decision.** `internal/testing/intentmodel` models them, with the rules that the engine and the reads implement. A model was preferred to more schedules of the simulator, because a run takes about 1.3 ms,
-and some rules need more than 10,000 runs to matter. The simulator tests the code itself.
+and some rules need more than 10,000 runs to matter. The simulator and the [counter check](counter-check.md) test the code itself.
 
 **What the earlier design lacked.** These holes were found by comparing it with the code of format 6, while the model was designed. Each is now a mutation that the model detects.
 
