@@ -14,7 +14,7 @@
 //   - 1.ids-deduplicated: One request per ID is accepted, none after an acknowledgment, and the transaction has that
 //     request's input.
 //   - 1.duplicates-have-originals: A raw request is a duplicate or a conflict only if another one can have taken effect.
-//     One that a node forwarded during a fault may be its own duplicate.
+//     One that a node forwarded during a fault or a change of leader may be its own duplicate.
 //   - 1.start-conflicts-refused, 1.message-conflicts-refused: A known ID with another program, input or payload is a
 //     conflict, never a duplicate.
 //   - 1.retries-never-conflict: A start or message with the stored content is never a conflict, through the Go client or a

@@ -138,7 +138,7 @@ func (x *index) getRequests(write *record.Write) requests {
 }
 
 // checkDuplicatesHaveOriginals requires that a raw request is a duplicate only if another request can
-// have taken effect. The Go client, and a node that forwards during a fault, may report their own retry.
+// have taken effect. The Go client, and a node that forwards during a fault or a change of leader, may report their own retry.
 func checkDuplicatesHaveOriginals(x *index, e *Evaluation) {
 	for _, write := range x.Writes {
 		if t := x.byID[write.ID]; !write.IsRepetition() || write.Node == nil ||
@@ -146,11 +146,32 @@ func checkDuplicatesHaveOriginals(x *index, e *Evaluation) {
 			continue
 		}
 		mayBeRetried := write.Answer == record.Duplicate && !write.NoForward &&
-			x.isDisturbed(write.Sent.Add(-SettlingTime), write.Received, nil)
+			(x.isDisturbed(write.Sent.Add(-SettlingTime), write.Received, nil) || x.hasChangeOfLeader(write.Sent, write.Received))
 		e.require(mayBeRetried || slices.ContainsFunc(x.getRequests(write), func(other *record.Write) bool {
 			return other != write && other.MayHaveEffect() && other.Sent < write.Received
 		}), "%s %s is a duplicate without an original: %+v", write.Kind, write.ID, write.Call)
 	}
+}
+
+// hasChangeOfLeader reports whether a group has different terms in its leaders' last status before start and their first after end.
+// A leader also hands over without a fault, if another node is faster.
+func (x *index) hasChangeOfLeader(start, end record.Time) bool {
+	before, after := map[int]*record.Status{}, map[int]*record.Status{}
+	for _, status := range x.Statuses {
+		switch group := status.Node.Group; {
+		case !status.Serving:
+		case status.Received <= start && (before[group] == nil || status.Sent > before[group].Sent):
+			before[group] = status
+		case status.Sent >= end && (after[group] == nil || status.Sent < after[group].Sent):
+			after[group] = status
+		}
+	}
+	for group, status := range before {
+		if after[group] != nil && after[group].Term != status.Term {
+			return true
+		}
+	}
+	return false
 }
 
 func checkMessagesConsumedOnce(x *index, e *Evaluation) {
