@@ -10,6 +10,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Measuring the phases of a resumption](phases-of-a-resumption.md)
 - [One population on several players](sharded-load.md)
 - [A model of intents and of reads in one pass](model-of-intents.md)
+- [The leader's own hash in its entry: refuted](leader-hash.md)
 
 ### Format 6
 
