@@ -175,6 +175,7 @@ func TestRestoreWithoutEndpointsAbortsNothing(t *testing.T) {
 	if requestCount := feed.requestCount.Load(); requestCount != 0 {
 		t.Fatalf("the service has received %d requests without a decision, expected 0", requestCount)
 	}
+	h.confirmAll()
 	h.releaseEndpoint("fuel-price")
 	h.requireOutcome(contract.ID, "")
 }

@@ -317,6 +317,7 @@ func TestRepeatedRestoreKnowsTheAbortsOfTheClusterInBetween(t *testing.T) {
 	d.planRestore("The restore is exact")
 	requireCommand(t, true, "", "restore", "seal", d.getPlanPath(), "--stop-source")
 	d.startRestoredCluster()
+	d.waitForArchive()
 	d.requireCommand(true, "", "tx", "cancel", "original")
 	d.requireOutcome("original", "cancelled")
 	d.requireNoError(d.client.WaitForArchive(d.ctx))

@@ -119,6 +119,7 @@ func (s *State) confirmTransaction(id string, undoesAbort bool) {
 
 // ListUnconfirmedIDs returns copies of the open ones in shard.
 func (s *State) ListUnconfirmedIDs(shard int) (ids []string) {
+	s.transactions.FlushRecords() // The index of shards omits the records since the last flush.
 	for number := range s.VisitShardNumbers(shard) {
 		// A transaction is also listed under the shards of its holds.
 		if id := s.getTransactionID(number); keyspace.GetTransactionShard(id) == shard && s.restoration.IsUnconfirmed(id) {
