@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"syscall"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/platform/diskusage"
@@ -15,11 +14,8 @@ func (c *Config) measureDiskSpace() (sizeBytes, availableBytes int64) {
 	if c.InjectedDiskBytes > 0 {
 		return c.InjectedDiskBytes, max(0, c.InjectedDiskBytes-diskusage.MeasureDirectory(c.DataDirectory))
 	}
-	var fileSystem syscall.Statfs_t
-	if syscall.Statfs(c.DataDirectory, &fileSystem) != nil {
-		return 0, 0
-	}
-	return int64(fileSystem.Blocks) * int64(fileSystem.Bsize), int64(fileSystem.Bavail) * int64(fileSystem.Bsize)
+	sizeBytes, availableBytes, _ = diskusage.MeasureFileSystem(c.DataDirectory)
+	return sizeBytes, availableBytes
 }
 
 // reportDiskSpace tells the replica how full its disk is.

@@ -10,12 +10,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/diskusage"
 )
 
 const (
@@ -169,11 +169,11 @@ func sumFileSizes(directory string) (totalBytes int64) {
 }
 
 func checkAvailableDisk(directory string) error {
-	var fileSystem syscall.Statfs_t
-	if err := syscall.Statfs(directory, &fileSystem); err != nil {
+	_, availableBytes, err := diskusage.MeasureFileSystem(directory)
+	if err != nil {
 		return fmt.Errorf("measure the file system of %s: %w", directory, err)
 	}
-	if availableBytes := fileSystem.Bavail * uint64(fileSystem.Bsize); availableBytes < minAvailableDiskBytes {
+	if availableBytes < minAvailableDiskBytes {
 		return fmt.Errorf("the file system of %s has %d bytes available; the minimum is %d", directory, availableBytes, minAvailableDiskBytes)
 	}
 	return nil

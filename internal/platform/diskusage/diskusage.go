@@ -5,7 +5,15 @@ import (
 	"io/fs"
 	"path/filepath"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// MeasureFileSystem returns the figures that df shows for the file system of directory.
+func MeasureFileSystem(directory string) (sizeBytes, availableBytes int64, _ error) {
+	usage, err := vfs.Default.GetDiskUsage(directory)
+	return int64(usage.TotalBytes), int64(usage.AvailBytes), err
+}
 
 // statBlockBytes is the unit of syscall.Stat_t.Blocks.
 const statBlockBytes = 512

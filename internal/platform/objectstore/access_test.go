@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -33,7 +34,7 @@ func TestSuperuserCreatesObjectsForTheOwnerOfTheDirectory(t *testing.T) {
 	if err := os.Chown(directory, ownerID, ownerID); err != nil {
 		t.Skipf("the test needs a superuser: %v", err)
 	}
-	testkit.RequireNoError(t, createText(directoryStore{directory}, "a/b", "text"))
+	testkit.RequireNoError(t, createText(directoryStore{directory, new(atomic.Bool)}, "a/b", "text"))
 	for _, name := range []string{"a", "a/b", temporaryDirectoryName} {
 		information, err := os.Stat(filepath.Join(directory, name))
 		testkit.RequireNoError(t, err)

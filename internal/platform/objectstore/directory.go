@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,14 +24,22 @@ const (
 
 // directoryStore publishes a synced file by a hard link, which fails if the name exists, also on NFS. It never creates
 // root, so that a file system that is not mounted is an error.
-type directoryStore struct{ root string }
+type directoryStore struct {
+	root           string
+	isMountChecked *atomic.Bool
+}
 
-// checkRoot returns an error that does not match fs.ErrNotExist.
+// checkRoot precedes every report of a missing name. It returns an error that does not match fs.ErrNotExist.
 func (s directoryStore) checkRoot() error {
-	if _, err := os.Stat(s.root); err != nil {
+	information, err := os.Stat(s.root)
+	if err != nil {
 		return fmt.Errorf("the archive's directory must exist: %s", err.Error())
 	}
-	return nil
+	if !s.isMountChecked.Load() {
+		err = checkLookupCache(uint64(information.Sys().(*syscall.Stat_t).Dev))
+		s.isMountChecked.Store(err == nil)
+	}
+	return err
 }
 
 func (s directoryStore) Create(name string, content *io.SectionReader) error {
@@ -95,7 +104,7 @@ func (s directoryStore) Open(name string) (io.ReadCloser, error) {
 	return file, nil
 }
 
-// HasObject opens the file, because an NFS client may answer a stat from its cache.
+// HasObject opens the file, because an NFS client may answer a stat from its cache. For a missing name, see checkLookupCache.
 func (s directoryStore) HasObject(name string) (bool, error) {
 	file, err := s.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {

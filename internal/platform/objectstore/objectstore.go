@@ -3,6 +3,7 @@ package objectstore
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/gendry-freight/reprise/internal/format/storeurl"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -24,7 +25,7 @@ func Open(ctx context.Context, url string) (platform.ObjectStore, error) {
 
 func openLocation(ctx context.Context, location storeurl.Location) (platform.ObjectStore, error) {
 	if location.Bucket == "" {
-		return directoryStore{location.Path}, nil
+		return directoryStore{location.Path, new(atomic.Bool)}, nil
 	}
 	return openBucket(ctx, location)
 }
