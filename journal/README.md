@@ -15,6 +15,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Reads in one pass](reads-in-one-pass.md)
 - [Checking intents and one-pass reads on real processes](counter-check.md)
 - [The leader's own hash in its entry: refuted](leader-hash.md)
+- [Where the time goes with intents](time-with-intents.md)
 
 ### Format 6
 
