@@ -97,6 +97,7 @@ func (c *cluster) applyEntry(group int) (hasWork bool) {
 	c.addLeaderWork(state, entry)
 	hasWork = entry.SizeVT() > 0 || state.HasBacklog() || state.HasDueTimer(c.time)
 	entry.Time, entry.ControlAllowance, entry.BacklogAllowance = c.time, 100, 100
+	entry.ArchivedAbortCount = c.states[group].GetAbortCount() // The stored configuration has an archive.
 	for _, outcome := range state.Apply(entry).Block.Outcomes {
 		c.errorCodes[strings.Clone(outcome.Id)] = strings.Clone(outcome.ErrorCode)
 	}
