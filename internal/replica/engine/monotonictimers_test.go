@@ -119,7 +119,7 @@ func TestDueMonotonicTimersPrecedeCommands(t *testing.T) {
 		c := newClusterWithMargin(t)
 		c.startTransaction("late", settlement.DepositProgram, settlement.Deposit{Account: "late", Amount: 1}, duration)
 		c.runRound()
-		c.states[0].MarkRestored(RestoreOptions{BackupID: "backup"})
+		c.states[0].MarkRestored(RestoreOptions{BackupID: "backup", IsExact: true})
 		c.next[0].ElapsedTime = duration
 		c.runUntilIdle()
 		c.requireOutcome("late", "committed")

@@ -74,9 +74,10 @@ var layers = []struct{ name, imports string }{
 	{"admin/inspection", "rpc"},
 	{"admin/upgrade", "rpc"},
 	{"admin/reconcile", "rpc"},
+	{"admin/confirmation", "rpc"},
 	{"admin/restore", "admin/upgrade admin/backup admin/reconcile replica"},
-	{"node", "auth admin/inspection admin/restore"},
-	{"client", "auth admin/backup admin/inspection admin/reconcile admin/upgrade"},
+	{"node", "auth admin/confirmation admin/inspection admin/restore"},
+	{"client", "auth admin/backup admin/confirmation admin/inspection admin/reconcile admin/upgrade"},
 	{"admin", "client replica/engine"},
 
 	// The SDK.

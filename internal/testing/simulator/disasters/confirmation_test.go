@@ -83,7 +83,8 @@ func (c *cluster) requireUnconfirmed(expected ...string) {
 		count, _ := g.GetConfirmationCounts()
 		ids, totalCount = append(ids, g.listUnconfirmedIDs()...), totalCount+count
 	}
-	if slices.Sort(ids); !slices.Equal(ids, slices.Sorted(slices.Values(expected))) || totalCount != len(expected) {
+	slices.Sort(ids)
+	if !slices.Equal(ids, slices.Sorted(slices.Values(expected))) || totalCount != len(expected) {
 		c.Fatalf("%d IDs are unconfirmed, of which %q are open, expected %q", totalCount, ids, expected)
 	}
 }
