@@ -1297,12 +1297,17 @@ type RecordedChoice struct {
 	Value     *Payload `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	MessageId string   `protobuf:"bytes,6,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
 	Sender    string   `protobuf:"bytes,7,opt,name=sender,proto3" json:"sender,omitempty"`
-	// The time that a "now" choice returned. Other choices have no recorded time.
+	// The time that a "now" choice returned, or the log time at which the home group recorded a reserve, select, fetch, lock or
+	// read. It is zero for the choices of a format version before 7, and may be for all but the latest 200.
 	TimeMicros int64 `protobuf:"varint,8,opt,name=time_micros,json=timeMicros,proto3" json:"time_micros,omitempty"`
 	// In a rejection: why the message does not decode, or the error of its Validate method.
 	RejectionReason string `protobuf:"bytes,9,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a fetch: the attempts that failed before this answer, and the HTTP status of the last, or zero if it had no reply. The
+	// repeated failures of a read-only request are logged only with its reply, so a timeout or a change of leader omits them.
+	FailedAttemptCount    uint32 `protobuf:"varint,10,opt,name=failed_attempt_count,json=failedAttemptCount,proto3" json:"failed_attempt_count,omitempty"`
+	LastFailureHttpStatus uint32 `protobuf:"varint,11,opt,name=last_failure_http_status,json=lastFailureHttpStatus,proto3" json:"last_failure_http_status,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RecordedChoice) Reset() {
@@ -1396,6 +1401,20 @@ func (x *RecordedChoice) GetRejectionReason() string {
 		return x.RejectionReason
 	}
 	return ""
+}
+
+func (x *RecordedChoice) GetFailedAttemptCount() uint32 {
+	if x != nil {
+		return x.FailedAttemptCount
+	}
+	return 0
+}
+
+func (x *RecordedChoice) GetLastFailureHttpStatus() uint32 {
+	if x != nil {
+		return x.LastFailureHttpStatus
+	}
+	return 0
 }
 
 type ParticipantDescription struct {
@@ -1630,7 +1649,7 @@ type TimelineEvent struct {
 	// "start", "choice", "hold", "program_end", "prepare", "verdict", "commit", "abort", "wait", "timeout" or "deadline".
 	Kind        string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Description string `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
-	// Zero for most events, because their time is not recorded.
+	// Zero unless the event is the start, the outcome, a choice with a time, or scheduled.
 	TimeMicros int64 `protobuf:"varint,3,opt,name=time_micros,json=timeMicros,proto3" json:"time_micros,omitempty"`
 	// The event has not happened; it will at time_micros, unless the transaction proceeds.
 	Scheduled     bool `protobuf:"varint,4,opt,name=scheduled,proto3" json:"scheduled,omitempty"`
@@ -2606,7 +2625,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\n" +
 	"hold_cause\x18\n" +
 	" \x01(\tR\tholdCause\x12\x18\n" +
-	"\aattempt\x18\v \x01(\tR\aattempt\"\xaa\x02\n" +
+	"\aattempt\x18\v \x01(\tR\aattempt\"\x95\x03\n" +
 	"\x0eRecordedChoice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -2618,7 +2637,10 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x06sender\x18\a \x01(\tR\x06sender\x12\x1f\n" +
 	"\vtime_micros\x18\b \x01(\x03R\n" +
 	"timeMicros\x12)\n" +
-	"\x10rejection_reason\x18\t \x01(\tR\x0frejectionReason\"\xed\x01\n" +
+	"\x10rejection_reason\x18\t \x01(\tR\x0frejectionReason\x120\n" +
+	"\x14failed_attempt_count\x18\n" +
+	" \x01(\rR\x12failedAttemptCount\x127\n" +
+	"\x18last_failure_http_status\x18\v \x01(\rR\x15lastFailureHttpStatus\"\xed\x01\n" +
 	"\x16ParticipantDescription\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12-\n" +

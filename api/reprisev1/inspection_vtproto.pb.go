@@ -1103,6 +1103,16 @@ func (m *RecordedChoice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastFailureHttpStatus != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastFailureHttpStatus))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.FailedAttemptCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedAttemptCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.RejectionReason) > 0 {
 		i -= len(m.RejectionReason)
 		copy(dAtA[i:], m.RejectionReason)
@@ -2652,6 +2662,12 @@ func (m *RecordedChoice) SizeVT() (n int) {
 	l = len(m.RejectionReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FailedAttemptCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedAttemptCount))
+	}
+	if m.LastFailureHttpStatus != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastFailureHttpStatus))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6452,6 +6468,44 @@ func (m *RecordedChoice) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RejectionReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedAttemptCount", wireType)
+			}
+			m.FailedAttemptCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedAttemptCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastFailureHttpStatus", wireType)
+			}
+			m.LastFailureHttpStatus = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastFailureHttpStatus |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12632,6 +12686,44 @@ func (m *RecordedChoice) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RejectionReason = stringValue
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedAttemptCount", wireType)
+			}
+			m.FailedAttemptCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedAttemptCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastFailureHttpStatus", wireType)
+			}
+			m.LastFailureHttpStatus = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastFailureHttpStatus |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,8 +20,8 @@ const (
   - A wait whose timeout has passed names the groups that have yet to confirm it, in JSON as
     unconfirmed_groups. Restore their majority.
   - A finished transaction shows its choices, effects and attestations until the retention period has passed.
-  - --json adds a timeline. The log records the times of the start, the outcome and Now; other events have
-    only an order.
+  - Each message, grant, read and reply has the time at which the home group recorded it, and a fetch has its
+    failed attempts. --json adds a timeline, in which the remaining events have only an order.
 
 What ends each kind of wait:
   message            A matching message. Up to 16 unmatched ones per key are shown, with the reason.

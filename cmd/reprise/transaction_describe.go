@@ -73,7 +73,11 @@ func (p descriptionPrinter) printAll() error {
 	p.printHolds()
 	var choices []string
 	for _, choice := range p.Choices {
-		choices = append(choices, choice.Description)
+		if choice.TimeMicros != 0 {
+			choices = append(choices, programtext.FormatTime(choice.TimeMicros)+"  "+choice.Description)
+		} else {
+			choices = append(choices, choice.Description)
+		}
 	}
 	p.printSection("Choices", choices)
 	if p.Summary.Status == reprisev1.TransactionState_TRANSACTION_STATE_COMMITTED {

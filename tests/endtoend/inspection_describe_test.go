@@ -160,7 +160,7 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 	isHealthy.Store(true)
 	h.requireOutcome(contract, "")
 	h.requireDescription(contract, `{"payout":120}`, `HTTP 200: {"price":2}`, `add 120 to counter accounts["carrier"]`, ": attested")
-	h.requireTimeline(contract, "start@ choice choice choice program_end verdict commit@")
+	h.requireTimeline(contract, "start@ choice@ choice@ choice@ program_end verdict commit@")
 
 	// Attribute filters and a timeout, asked with JSON of a node in another group.
 	waiter := h.findName("waiter", 0)

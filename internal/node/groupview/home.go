@@ -23,7 +23,7 @@ import (
 // DescribeHome returns the home group's share of the description of the transaction with the given id.
 func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.InspectHomeResponse, error) {
 	description := &reprisev1.TransactionDescription{ObservationTimeMicros: home.Time}
-	var input, record, completion, annotations []byte
+	var input, record, completion, annotations, choiceTimes []byte
 	switch t, outcome, audit := home.Open, home.Finished.Outcome, home.Finished.Audit; {
 	case t != nil:
 		description.Summary = summarizeOpen(group, t, hex.EncodeToString(home.Deployment.Digest), home.Deployment.Paused)
@@ -40,7 +40,7 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		for _, participant := range t.Participants {
 			description.Participants = append(description.Participants, &reprisev1.ParticipantDescription{Group: participant})
 		}
-		input, record, completion, annotations = t.Input, t.Record, t.Ending.GetCompletion(), t.Annotations
+		input, record, completion, annotations, choiceTimes = t.Input, t.Record, t.Ending.GetCompletion(), t.Annotations, t.ChoiceTimes
 	case outcome != nil:
 		description.Summary = summarizeFinished(group, outcome, audit, home.Finished.Time)
 		description.ErrorMessage = toValidText(outcome.ErrorMessage)
@@ -50,7 +50,7 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		description.Timestamp, description.ReleasePending, description.DetailsExpired = outcome.Timestamp, outcome.ReleasePending, audit == nil
 		details := rpc.DecodeSideEffects(outcome)
 		description.SentRequests, description.FollowUpId = details.GetSentRequests(), details.GetFollowUpId()
-		input, record, completion, annotations = audit.GetInput(), audit.GetRecord(), audit.GetCompletion(), outcome.Annotations
+		input, record, completion, annotations, choiceTimes = audit.GetInput(), audit.GetRecord(), audit.GetCompletion(), outcome.Annotations, audit.GetChoiceTimes()
 	default:
 		return nil, reprisev1.NewError(rpc.NotFound, "no transaction has the ID %q", id)
 	}
@@ -67,6 +67,9 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 	}
 	if err := addExecution(description, record, completion); err != nil {
 		return nil, reprisev1.NewError(rpc.Internal, "the record or the completion of transaction %q does not decode: %v", id, err)
+	}
+	if err := addChoiceTimes(description, choiceTimes); err != nil {
+		return nil, reprisev1.NewError(rpc.Internal, "the times of the choices of transaction %q do not decode: %v", id, err)
 	}
 	for _, rejection := range home.Open.GetRecentRejections() {
 		description.Choices = append(description.Choices, describeChoice(rejection))

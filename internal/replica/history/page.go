@@ -52,12 +52,14 @@ var (
 		3: columnar.Payload, // result
 		4: effectFormat,
 	})
-	auditFormat = columnar.NewMessageFormat(columnar.FieldFormats{
+	choiceTimesFormat = columnar.NewMessageFormat(columnar.FieldFormats{1: columnar.NewMessageFormat(columnar.FieldFormats{})})
+	auditFormat       = columnar.NewMessageFormat(columnar.FieldFormats{
 		1: columnar.Symbol,  // program
 		2: columnar.Symbol,  // deployment
 		3: columnar.Payload, // input
 		4: recordFormat,
 		5: completionFormat,
+		8: choiceTimesFormat,
 	})
 )
 

@@ -111,8 +111,11 @@ type FetchState struct {
 	// As in reprise.program.v1.Choice.
 	KeyHasDigest        bool   `protobuf:"varint,15,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
 	KeyReplacementCount uint32 `protobuf:"varint,20,opt,name=key_replacement_count,json=keyReplacementCount,proto3" json:"key_replacement_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For inspection: the sum of the logged FetchFailures, and the status of the last.
+	FailureCount      uint32 `protobuf:"varint,30,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	FailureHttpStatus uint32 `protobuf:"varint,31,opt,name=failure_http_status,json=failureHttpStatus,proto3" json:"failure_http_status,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FetchState) Reset() {
@@ -243,6 +246,20 @@ func (x *FetchState) GetKeyReplacementCount() uint32 {
 	return 0
 }
 
+func (x *FetchState) GetFailureCount() uint32 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *FetchState) GetFailureHttpStatus() uint32 {
+	if x != nil {
+		return x.FailureHttpStatus
+	}
+	return 0
+}
+
 // UnverifiedReply is a 2xx reply whose signature matched none of the endpoint's keys.
 type UnverifiedReply struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -331,6 +348,7 @@ type FetchUpdate struct {
 	UnverifiedReply *UnverifiedReply `protobuf:"bytes,3,opt,name=unverified_reply,json=unverifiedReply,proto3" json:"unverified_reply,omitempty"`
 	RetryTime       int64            `protobuf:"varint,4,opt,name=retry_time,json=retryTime,proto3" json:"retry_time,omitempty"`
 	MayBeProcessed  bool             `protobuf:"varint,6,opt,name=may_be_processed,json=mayBeProcessed,proto3" json:"may_be_processed,omitempty"`
+	Failures        *FetchFailures   `protobuf:"bytes,10,opt,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -398,6 +416,13 @@ func (x *FetchUpdate) GetMayBeProcessed() bool {
 		return x.MayBeProcessed
 	}
 	return false
+}
+
+func (x *FetchUpdate) GetFailures() *FetchFailures {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
 }
 
 // RequestHold says why a request that may have been processed waits for an operator.
@@ -586,11 +611,65 @@ func (x *FetchResolution) GetAttempt() string {
 	return ""
 }
 
+// FetchFailures has the failed attempts of a fetch since its leader's previous command on it.
+type FetchFailures struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// Zero if the last one had no reply.
+	LastHttpStatus uint32 `protobuf:"varint,2,opt,name=last_http_status,json=lastHttpStatus,proto3" json:"last_http_status,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FetchFailures) Reset() {
+	*x = FetchFailures{}
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchFailures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchFailures) ProtoMessage() {}
+
+func (x *FetchFailures) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchFailures.ProtoReflect.Descriptor instead.
+func (*FetchFailures) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FetchFailures) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FetchFailures) GetLastHttpStatus() uint32 {
+	if x != nil {
+		return x.LastHttpStatus
+	}
+	return 0
+}
+
 var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xdd\x04\n" +
+	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xb2\x05\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12M\n" +
@@ -612,7 +691,9 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"sendCallId\x12(\n" +
 	"\rdecodes_reply\x18\r \x01(\bH\x00R\fdecodesReply\x88\x01\x01\x12$\n" +
 	"\x0ekey_has_digest\x18\x0f \x01(\bR\fkeyHasDigest\x122\n" +
-	"\x15key_replacement_count\x18\x14 \x01(\rR\x13keyReplacementCountB\x10\n" +
+	"\x15key_replacement_count\x18\x14 \x01(\rR\x13keyReplacementCount\x12#\n" +
+	"\rfailure_count\x18\x1e \x01(\rR\ffailureCount\x12.\n" +
+	"\x13failure_http_status\x18\x1f \x01(\rR\x11failureHttpStatusB\x10\n" +
 	"\x0e_decodes_reply\"\x9f\x01\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
@@ -621,14 +702,16 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vsigned_body\x18\x04 \x01(\fR\n" +
 	"signedBody\x12\x18\n" +
-	"\aheaders\x18\x05 \x03(\tR\aheaders\"\xeb\x01\n" +
+	"\aheaders\x18\x05 \x03(\tR\aheaders\"\xa9\x02\n" +
 	"\vFetchUpdate\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12M\n" +
 	"\x10unverified_reply\x18\x03 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
 	"\n" +
 	"retry_time\x18\x04 \x01(\x03R\tretryTime\x12(\n" +
-	"\x10may_be_processed\x18\x06 \x01(\bR\x0emayBeProcessedJ\x04\b\x05\x10\x06\"\x95\x01\n" +
+	"\x10may_be_processed\x18\x06 \x01(\bR\x0emayBeProcessed\x12<\n" +
+	"\bfailures\x18\n" +
+	" \x01(\v2 .reprise.engine.v1.FetchFailuresR\bfailuresJ\x04\b\x05\x10\x06\"\x95\x01\n" +
 	"\vRequestHold\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x16\n" +
@@ -645,7 +728,10 @@ const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\boperator\x18\x05 \x01(\tR\boperator\x12\x17\n" +
 	"\acall_id\x18\a \x01(\x06R\x06callId\x12\x18\n" +
 	"\aheaders\x18\b \x03(\tR\aheaders\x12\x18\n" +
-	"\aattempt\x18\t \x01(\tR\aattempt*\xa9\x01\n" +
+	"\aattempt\x18\t \x01(\tR\aattempt\"O\n" +
+	"\rFetchFailures\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12(\n" +
+	"\x10last_http_status\x18\x02 \x01(\rR\x0elastHttpStatus*\xa9\x01\n" +
 	"\x10ResolutionAction\x12!\n" +
 	"\x1dRESOLUTION_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RESOLUTION_ACTION_REPLY\x10\x01\x12\x1a\n" +
@@ -666,7 +752,7 @@ func file_reprise_engine_v1_fetch_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_fetch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_engine_v1_fetch_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_reprise_engine_v1_fetch_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_reprise_engine_v1_fetch_proto_goTypes = []any{
 	(ResolutionAction)(0),   // 0: reprise.engine.v1.ResolutionAction
 	(*FetchState)(nil),      // 1: reprise.engine.v1.FetchState
@@ -674,17 +760,19 @@ var file_reprise_engine_v1_fetch_proto_goTypes = []any{
 	(*FetchUpdate)(nil),     // 3: reprise.engine.v1.FetchUpdate
 	(*RequestHold)(nil),     // 4: reprise.engine.v1.RequestHold
 	(*FetchResolution)(nil), // 5: reprise.engine.v1.FetchResolution
+	(*FetchFailures)(nil),   // 6: reprise.engine.v1.FetchFailures
 }
 var file_reprise_engine_v1_fetch_proto_depIdxs = []int32{
 	2, // 0: reprise.engine.v1.FetchState.unverified_reply:type_name -> reprise.engine.v1.UnverifiedReply
 	4, // 1: reprise.engine.v1.FetchState.hold:type_name -> reprise.engine.v1.RequestHold
 	2, // 2: reprise.engine.v1.FetchUpdate.unverified_reply:type_name -> reprise.engine.v1.UnverifiedReply
-	0, // 3: reprise.engine.v1.FetchResolution.action:type_name -> reprise.engine.v1.ResolutionAction
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 3: reprise.engine.v1.FetchUpdate.failures:type_name -> reprise.engine.v1.FetchFailures
+	0, // 4: reprise.engine.v1.FetchResolution.action:type_name -> reprise.engine.v1.ResolutionAction
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_fetch_proto_init() }
@@ -699,7 +787,7 @@ func file_reprise_engine_v1_fetch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_fetch_proto_rawDesc), len(file_reprise_engine_v1_fetch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

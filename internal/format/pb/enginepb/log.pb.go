@@ -2227,6 +2227,7 @@ type FetchReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Choice        *programpb.Choice      `protobuf:"bytes,2,opt,name=choice,proto3" json:"choice,omitempty"`
+	Failures      *FetchFailures         `protobuf:"bytes,10,opt,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2271,6 +2272,13 @@ func (x *FetchReply) GetTransaction() uint64 {
 func (x *FetchReply) GetChoice() *programpb.Choice {
 	if x != nil {
 		return x.Choice
+	}
+	return nil
+}
+
+func (x *FetchReply) GetFailures() *FetchFailures {
+	if x != nil {
+		return x.Failures
 	}
 	return nil
 }
@@ -2707,11 +2715,13 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\fis_discarded\x183 \x01(\bR\visDiscarded\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"b\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xa0\x01\n" +
 	"\n" +
 	"FetchReply\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x122\n" +
-	"\x06choice\x18\x02 \x01(\v2\x1a.reprise.program.v1.ChoiceR\x06choice\"h\n" +
+	"\x06choice\x18\x02 \x01(\v2\x1a.reprise.program.v1.ChoiceR\x06choice\x12<\n" +
+	"\bfailures\x18\n" +
+	" \x01(\v2 .reprise.engine.v1.FetchFailuresR\bfailures\"h\n" +
 	"\n" +
 	"FetchClaim\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
@@ -2834,6 +2844,7 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*WaitCheck)(nil),                // 41: reprise.engine.v1.WaitCheck
 	(*HandoverMessage)(nil),          // 42: reprise.engine.v1.HandoverMessage
 	(*programpb.SelectCase)(nil),     // 43: reprise.program.v1.SelectCase
+	(*FetchFailures)(nil),            // 44: reprise.engine.v1.FetchFailures
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	25, // 0: reprise.engine.v1.Entry.quarantine_release:type_name -> reprise.engine.v1.QuarantineRelease
@@ -2881,12 +2892,13 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	43, // 42: reprise.engine.v1.CursorQuery.cursors:type_name -> reprise.program.v1.SelectCase
 	12, // 43: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
 	40, // 44: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	20, // 45: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	44, // 45: reprise.engine.v1.FetchReply.failures:type_name -> reprise.engine.v1.FetchFailures
+	20, // 46: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }

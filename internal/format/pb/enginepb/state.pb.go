@@ -855,8 +855,10 @@ type Transaction struct {
 	UnconfirmedReceipts []*UnconfirmedReceipt `protobuf:"bytes,90,rep,name=unconfirmed_receipts,json=unconfirmedReceipts,proto3" json:"unconfirmed_receipts,omitempty"`
 	// In ascending order of operation. Each has a timer, even if its operation is no longer pending.
 	QuarantinedRequests []*QuarantinedRequest `protobuf:"bytes,200,rep,name=quarantined_requests,json=quarantinedRequests,proto3" json:"quarantined_requests,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// An encoded reprise.history.v1.ChoiceTimes.
+	ChoiceTimes   []byte `protobuf:"bytes,220,opt,name=choice_times,json=choiceTimes,proto3" json:"choice_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -1200,6 +1202,13 @@ func (x *Transaction) GetUnconfirmedReceipts() []*UnconfirmedReceipt {
 func (x *Transaction) GetQuarantinedRequests() []*QuarantinedRequest {
 	if x != nil {
 		return x.QuarantinedRequests
+	}
+	return nil
+}
+
+func (x *Transaction) GetChoiceTimes() []byte {
+	if x != nil {
+		return x.ChoiceTimes
 	}
 	return nil
 }
@@ -2502,7 +2511,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10first_activation\x18\v \x01(\x04R\x0ffirstActivation\x12*\n" +
 	"\x11last_outcome_time\x18\f \x01(\x03R\x0flastOutcomeTime\x122\n" +
 	"\x15first_activation_time\x18\x0e \x01(\x03R\x13firstActivationTime\x12*\n" +
-	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xcd\x11\n" +
+	"\x11has_pause_command\x18\x0f \x01(\bR\x0fhasPauseCommand\"\xf1\x11\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2553,7 +2562,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fstart_digest\x18F \x01(\x06R\vstartDigest\x12U\n" +
 	"\x13deadline_extensions\x18G \x03(\v2$.reprise.engine.v1.DeadlineExtensionR\x12deadlineExtensions\x12X\n" +
 	"\x14unconfirmed_receipts\x18Z \x03(\v2%.reprise.engine.v1.UnconfirmedReceiptR\x13unconfirmedReceipts\x12Y\n" +
-	"\x14quarantined_requests\x18\xc8\x01 \x03(\v2%.reprise.engine.v1.QuarantinedRequestR\x13quarantinedRequests\"H\n" +
+	"\x14quarantined_requests\x18\xc8\x01 \x03(\v2%.reprise.engine.v1.QuarantinedRequestR\x13quarantinedRequests\x12\"\n" +
+	"\fchoice_times\x18\xdc\x01 \x01(\fR\vchoiceTimes\"H\n" +
 	"\x12UnconfirmedReceipt\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\"\x97\x01\n" +

@@ -628,6 +628,15 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ChoiceTimes) > 0 {
+		i -= len(m.ChoiceTimes)
+		copy(dAtA[i:], m.ChoiceTimes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChoiceTimes)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.UndoneAbortBackupId) > 0 {
 		i -= len(m.UndoneAbortBackupId)
 		copy(dAtA[i:], m.UndoneAbortBackupId)
@@ -2361,6 +2370,7 @@ func (m *Transaction) ResetVT() {
 			mm.Reset()
 		}
 		f18 := m.PendingReleases[:0]
+		f19 := m.ChoiceTimes[:0]
 		m.Reset()
 		m.Input = f0
 		m.Record = f1
@@ -2381,6 +2391,7 @@ func (m *Transaction) ResetVT() {
 		m.QuarantinedRequests = f16
 		m.UnreleasedGroups = f17
 		m.PendingReleases = f18
+		m.ChoiceTimes = f19
 	}
 }
 func (m *Transaction) ReturnToVTPool() {
@@ -2884,6 +2895,10 @@ func (m *Transaction) SizeVT() (n int) {
 		}
 	}
 	l = len(m.UndoneAbortBackupId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ChoiceTimes)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6378,6 +6393,40 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UndoneAbortBackupId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChoiceTimes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChoiceTimes = append(m.ChoiceTimes[:0], dAtA[iNdEx:postIndex]...)
+			if m.ChoiceTimes == nil {
+				m.ChoiceTimes = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -12350,6 +12399,37 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.UndoneAbortBackupId = stringValue
+			iNdEx = postIndex
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChoiceTimes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChoiceTimes = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

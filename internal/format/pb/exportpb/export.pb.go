@@ -1650,8 +1650,10 @@ type Transaction struct {
 	HasReturned         bool     `protobuf:"varint,110,opt,name=has_returned,json=hasReturned,proto3" json:"has_returned,omitempty"`
 	CancelledOperations []uint32 `protobuf:"varint,111,rep,packed,name=cancelled_operations,json=cancelledOperations,proto3" json:"cancelled_operations,omitempty"`
 	UndoneAbortBackupId string   `protobuf:"bytes,212,opt,name=undone_abort_backup_id,json=undoneAbortBackupId,proto3" json:"undone_abort_backup_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// An encoded reprise.history.v1.ChoiceTimes.
+	ChoiceTimes   []byte `protobuf:"bytes,220,opt,name=choice_times,json=choiceTimes,proto3" json:"choice_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -2046,6 +2048,13 @@ func (x *Transaction) GetUndoneAbortBackupId() string {
 		return x.UndoneAbortBackupId
 	}
 	return ""
+}
+
+func (x *Transaction) GetChoiceTimes() []byte {
+	if x != nil {
+		return x.ChoiceTimes
+	}
+	return nil
 }
 
 // Cancellation, AwaitedOperation and GroupCut are as in reprise.engine.v1.
@@ -2493,6 +2502,8 @@ type FetchState struct {
 	Hold                *RequestHold `protobuf:"bytes,105,opt,name=hold,proto3" json:"hold,omitempty"`
 	KeyHasDigest        bool         `protobuf:"varint,106,opt,name=key_has_digest,json=keyHasDigest,proto3" json:"key_has_digest,omitempty"`
 	KeyReplacementCount uint32       `protobuf:"varint,120,opt,name=key_replacement_count,json=keyReplacementCount,proto3" json:"key_replacement_count,omitempty"`
+	FailureCount        uint32       `protobuf:"varint,130,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	FailureHttpStatus   uint32       `protobuf:"varint,131,opt,name=failure_http_status,json=failureHttpStatus,proto3" json:"failure_http_status,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2607,6 +2618,20 @@ func (x *FetchState) GetKeyHasDigest() bool {
 func (x *FetchState) GetKeyReplacementCount() uint32 {
 	if x != nil {
 		return x.KeyReplacementCount
+	}
+	return 0
+}
+
+func (x *FetchState) GetFailureCount() uint32 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *FetchState) GetFailureHttpStatus() uint32 {
+	if x != nil {
+		return x.FailureHttpStatus
 	}
 	return 0
 }
@@ -3869,7 +3894,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x15origin_monotonic_time\x18f \x01(\x03R\x13originMonotonicTime\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xaf\x13\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xd3\x13\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3928,7 +3953,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\fhold_message\x18m \x01(\tR\vholdMessage\x12!\n" +
 	"\fhas_returned\x18n \x01(\bR\vhasReturned\x121\n" +
 	"\x14cancelled_operations\x18o \x03(\rR\x13cancelledOperations\x124\n" +
-	"\x16undone_abort_backup_id\x18\xd4\x01 \x01(\tR\x13undoneAbortBackupId\"\xcf\x02\n" +
+	"\x16undone_abort_backup_id\x18\xd4\x01 \x01(\tR\x13undoneAbortBackupId\x12\"\n" +
+	"\fchoice_times\x18\xdc\x01 \x01(\fR\vchoiceTimes\"\xcf\x02\n" +
 	"\fCancellation\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12!\n" +
@@ -3970,7 +3996,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x05fetch\x18\r \x01(\v2\x1d.reprise.export.v1.FetchStateR\x05fetch\x12+\n" +
 	"\x12is_held_by_restore\x18\x0e \x01(\bR\x0fisHeldByRestore\x12*\n" +
 	"\x11has_fixed_timeout\x18d \x01(\bR\x0fhasFixedTimeout\x12\"\n" +
-	"\ris_sole_sleep\x18e \x01(\bR\visSoleSleep\"\xba\x04\n" +
+	"\ris_sole_sleep\x18e \x01(\bR\visSoleSleep\"\x91\x05\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12\x1d\n" +
@@ -3988,7 +4014,9 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"sendCallId\x122\n" +
 	"\x04hold\x18i \x01(\v2\x1e.reprise.export.v1.RequestHoldR\x04hold\x12$\n" +
 	"\x0ekey_has_digest\x18j \x01(\bR\fkeyHasDigest\x122\n" +
-	"\x15key_replacement_count\x18x \x01(\rR\x13keyReplacementCountB\x10\n" +
+	"\x15key_replacement_count\x18x \x01(\rR\x13keyReplacementCount\x12$\n" +
+	"\rfailure_count\x18\x82\x01 \x01(\rR\ffailureCount\x12/\n" +
+	"\x13failure_http_status\x18\x83\x01 \x01(\rR\x11failureHttpStatusB\x10\n" +
 	"\x0e_decodes_replyB\x13\n" +
 	"\x11_may_be_processed\"\x9f\x01\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +

@@ -398,8 +398,10 @@ type Audit struct {
 	// An encoded reprise.program.v1.Completion. Empty if the engine aborted a running program.
 	Completion []byte `protobuf:"bytes,5,opt,name=completion,proto3" json:"completion,omitempty"`
 	// Bit i is set if the replica in slot i attested the transaction hash before the decision.
-	Attesters     uint32 `protobuf:"varint,6,opt,name=attesters,proto3" json:"attesters,omitempty"`
-	StartTime     int64  `protobuf:"varint,7,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	Attesters uint32 `protobuf:"varint,6,opt,name=attesters,proto3" json:"attesters,omitempty"`
+	StartTime int64  `protobuf:"varint,7,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// An encoded ChoiceTimes. Empty before format version 7. It is not part of the transaction hash.
+	ChoiceTimes   []byte `protobuf:"bytes,8,opt,name=choice_times,json=choiceTimes,proto3" json:"choice_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,128 @@ func (x *Audit) GetStartTime() int64 {
 	return 0
 }
 
+func (x *Audit) GetChoiceTimes() []byte {
+	if x != nil {
+		return x.ChoiceTimes
+	}
+	return nil
+}
+
+// ChoiceTimes tells when the operations that can wait were answered, in the order of the log.
+type ChoiceTimes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Times         []*ChoiceTime          `protobuf:"bytes,1,rep,name=times,proto3" json:"times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChoiceTimes) Reset() {
+	*x = ChoiceTimes{}
+	mi := &file_reprise_history_v1_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChoiceTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChoiceTimes) ProtoMessage() {}
+
+func (x *ChoiceTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChoiceTimes.ProtoReflect.Descriptor instead.
+func (*ChoiceTimes) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChoiceTimes) GetTimes() []*ChoiceTime {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+type ChoiceTime struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Operation uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	// The log time of the answer minus the transaction's start_time, in microseconds.
+	Offset int64 `protobuf:"zigzag64,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// As in reprise.engine.v1.FetchState.
+	FailureCount      uint32 `protobuf:"varint,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	FailureHttpStatus uint32 `protobuf:"varint,4,opt,name=failure_http_status,json=failureHttpStatus,proto3" json:"failure_http_status,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ChoiceTime) Reset() {
+	*x = ChoiceTime{}
+	mi := &file_reprise_history_v1_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChoiceTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChoiceTime) ProtoMessage() {}
+
+func (x *ChoiceTime) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChoiceTime.ProtoReflect.Descriptor instead.
+func (*ChoiceTime) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ChoiceTime) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *ChoiceTime) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ChoiceTime) GetFailureCount() uint32 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *ChoiceTime) GetFailureHttpStatus() uint32 {
+	if x != nil {
+		return x.FailureHttpStatus
+	}
+	return 0
+}
+
 // MessageReceipt deduplicates a message ID until one hour after expiry_time.
 type MessageReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +623,7 @@ type MessageReceipt struct {
 
 func (x *MessageReceipt) Reset() {
 	*x = MessageReceipt{}
-	mi := &file_reprise_history_v1_history_proto_msgTypes[5]
+	mi := &file_reprise_history_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +635,7 @@ func (x *MessageReceipt) String() string {
 func (*MessageReceipt) ProtoMessage() {}
 
 func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_history_proto_msgTypes[5]
+	mi := &file_reprise_history_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +648,7 @@ func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageReceipt.ProtoReflect.Descriptor instead.
 func (*MessageReceipt) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_history_proto_rawDescGZIP(), []int{5}
+	return file_reprise_history_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MessageReceipt) GetDigest() []byte {
@@ -590,7 +714,7 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12'\n" +
-	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\"\xcc\x01\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\"\xef\x01\n" +
 	"\x05Audit\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x1e\n" +
 	"\n" +
@@ -603,7 +727,16 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"completion\x12\x1c\n" +
 	"\tattesters\x18\x06 \x01(\rR\tattesters\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\a \x01(\x03R\tstartTime\"\x93\x01\n" +
+	"start_time\x18\a \x01(\x03R\tstartTime\x12!\n" +
+	"\fchoice_times\x18\b \x01(\fR\vchoiceTimes\"C\n" +
+	"\vChoiceTimes\x124\n" +
+	"\x05times\x18\x01 \x03(\v2\x1e.reprise.history.v1.ChoiceTimeR\x05times\"\x97\x01\n" +
+	"\n" +
+	"ChoiceTime\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x12R\x06offset\x12#\n" +
+	"\rfailure_count\x18\x03 \x01(\rR\ffailureCount\x12.\n" +
+	"\x13failure_http_status\x18\x04 \x01(\rR\x11failureHttpStatus\"\x93\x01\n" +
 	"\x0eMessageReceipt\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
@@ -623,27 +756,30 @@ func file_reprise_history_v1_history_proto_rawDescGZIP() []byte {
 	return file_reprise_history_v1_history_proto_rawDescData
 }
 
-var file_reprise_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_reprise_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_reprise_history_v1_history_proto_goTypes = []any{
 	(*Block)(nil),               // 0: reprise.history.v1.Block
 	(*Outcome)(nil),             // 1: reprise.history.v1.Outcome
 	(*Annotations)(nil),         // 2: reprise.history.v1.Annotations
 	(*Intervention)(nil),        // 3: reprise.history.v1.Intervention
 	(*Audit)(nil),               // 4: reprise.history.v1.Audit
-	(*MessageReceipt)(nil),      // 5: reprise.history.v1.MessageReceipt
-	(*programpb.Attribute)(nil), // 6: reprise.program.v1.Attribute
+	(*ChoiceTimes)(nil),         // 5: reprise.history.v1.ChoiceTimes
+	(*ChoiceTime)(nil),          // 6: reprise.history.v1.ChoiceTime
+	(*MessageReceipt)(nil),      // 7: reprise.history.v1.MessageReceipt
+	(*programpb.Attribute)(nil), // 8: reprise.program.v1.Attribute
 }
 var file_reprise_history_v1_history_proto_depIdxs = []int32{
 	1, // 0: reprise.history.v1.Block.outcomes:type_name -> reprise.history.v1.Outcome
-	5, // 1: reprise.history.v1.Block.messages:type_name -> reprise.history.v1.MessageReceipt
+	7, // 1: reprise.history.v1.Block.messages:type_name -> reprise.history.v1.MessageReceipt
 	1, // 2: reprise.history.v1.Block.copies:type_name -> reprise.history.v1.Outcome
-	6, // 3: reprise.history.v1.Annotations.labels:type_name -> reprise.program.v1.Attribute
+	8, // 3: reprise.history.v1.Annotations.labels:type_name -> reprise.program.v1.Attribute
 	3, // 4: reprise.history.v1.Annotations.interventions:type_name -> reprise.history.v1.Intervention
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 5: reprise.history.v1.ChoiceTimes.times:type_name -> reprise.history.v1.ChoiceTime
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_history_proto_init() }
@@ -657,7 +793,7 @@ func file_reprise_history_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_history_v1_history_proto_rawDesc), len(file_reprise_history_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

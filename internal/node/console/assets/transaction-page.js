@@ -208,7 +208,7 @@ function renderDescription(description) {
             ]),
           ),
         renderCard(
-          ["Timeline ", renderMuted("In causal order. The log records a time for only some events.")],
+          ["Timeline ", renderMuted("In causal order. A time is when the home group recorded the event.")],
           renderTimeline(description),
         ),
         !description.details_expired && renderCard("Attestations", renderAttestations(description)),

@@ -56,6 +56,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 	buffer = tables.AppendWord(tables.AppendWord(append(buffer, flags, byte(t.Phase)), t.StartTime), t.Duration)
 	buffer = tables.AppendBytes(tables.AppendBytes(buffer, t.Id), t.Program)
 	buffer = tables.AppendBytes(tables.AppendBytes(buffer, t.Input), t.Record)
+	buffer = tables.AppendBytes(buffer, t.ChoiceTimes)
 	buffer = tables.AppendNumber(tables.AppendNumber(buffer, t.Deployment), t.OperationCount)
 	buffer = tables.AppendNumber(tables.AppendNumber(buffer, t.CancellationCount), t.CancellationHash)
 	buffer = tables.AppendNumber(tables.AppendNumbers(buffer, t.Participants), len(t.Pending))
@@ -96,6 +97,7 @@ func (t *Transaction) DecodeCell(content []byte) {
 	t.HasDefaultDeadline = flags&transactionHasDefaultDeadline != 0
 	t.Phase, t.StartTime, t.Duration = enginepb.Phase(r.ReadUint8()), int64(r.ReadWord()), int64(r.ReadWord())
 	t.Id, t.Program, t.Input, t.Record = r.ReadString(), r.ReadString(), r.ReadBytes(), r.ReadBytes()
+	t.ChoiceTimes = r.ReadBytes()
 	t.Deployment, t.OperationCount = r.ReadUint32(), r.ReadUint32()
 	t.CancellationCount, t.CancellationHash = r.ReadUint32(), r.ReadNumber()
 	t.Participants = r.ReadNumbers(t.Participants)

@@ -298,7 +298,7 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	}
 	outcome.StartDigest, outcome.Annotations = s.getStartDigest(t), t.Annotations
 	audit.Program, audit.Input, audit.Record, audit.StartTime = t.Program, t.Input, t.Record, t.StartTime
-	audit.Completion, audit.Attesters, audit.Deployment = t.Ending.Completion, t.Ending.Attesters, nil
+	audit.Completion, audit.Attesters, audit.Deployment, audit.ChoiceTimes = t.Ending.Completion, t.Ending.Attesters, nil, t.ChoiceTimes
 	if deployment := s.catalog.GetDeployment(t.Deployment); deployment != nil {
 		audit.Deployment = deployment.Digest
 		deployment.LastOutcomeTime = s.Root.Time

@@ -33,7 +33,7 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 		e.RecordError(fmt.Errorf("transaction %q has the phase %v, expected a settled one", t.Id, t.Phase))
 	}
 	row := &exportpb.Transaction{
-		Number: t.Number, Id: t.Id, Program: t.Program, Deployment: t.Deployment, Input: t.Input, Record: t.Record,
+		Number: t.Number, Id: t.Id, Program: t.Program, Deployment: t.Deployment, Input: t.Input, Record: t.Record, ChoiceTimes: t.ChoiceTimes,
 		StartTime: t.StartTime, Deadline: t.GetDeadline(), DeadlineMonotonicTime: s.timers.GetMonotonicTime(timers.Deadline, 0, t.Number),
 		Holds: s.holds.ExportHolds(&t.local, holds.ShardFilter{IncludesShard: e.IncludesShard, IncludesTransaction: true}), Participants: slices.Clone(t.Participants), OperationCount: t.OperationCount,
 		StartDigest: t.StartDigest, UsesFetchIds: t.UsesFetchIds, HasDefaultDeadline: t.HasDefaultDeadline, IsRunnable: t.Runnable,
@@ -98,7 +98,7 @@ func exportFetchState(state *enginepb.FetchState) *exportpb.FetchState {
 		FirstSendTime: state.FirstSendTime, RetryTime: state.RetryTime, DecodesReply: state.DecodesReply,
 		MayBeProcessed: new(state.MayBeProcessed), IsReadOnly: state.IsReadOnly, HasFailed: state.HasFailed,
 		WasIdempotent: state.WasIdempotent, SendCallId: state.SendCallId, KeyHasDigest: state.KeyHasDigest,
-		KeyReplacementCount: state.KeyReplacementCount,
+		KeyReplacementCount: state.KeyReplacementCount, FailureCount: state.FailureCount, FailureHttpStatus: state.FailureHttpStatus,
 	}
 	if reply := state.UnverifiedReply; reply != nil {
 		row.UnverifiedReply = &exportpb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers}

@@ -100,8 +100,11 @@ func (s *State) expireFetch(t *Transaction, pending *enginepb.PendingOperation) 
 func (s *State) RecordFetchReply(reply *enginepb.FetchReply) {
 	choice := reply.Choice
 	t, pending := s.expireOrModifyPending(reply.Transaction, choice.GetOperation())
+	if pending == nil {
+		return
+	}
+	addFailures(pending.Fetch, reply.Failures)
 	switch {
-	case pending == nil:
 	case IsUnusableReply(choice) && s.HoldsUnusableReply(t, pending):
 		pending.Claimed, pending.Fetch.MayBeProcessed = false, true
 		pending.Fetch.Hold = &enginepb.RequestHold{HttpStatus: uint32(choice.Number), Detail: choice.Detail}
@@ -172,6 +175,7 @@ func (s *State) ApplyFetchUpdate(update *enginepb.FetchUpdate) {
 		return
 	}
 	state := pending.Fetch
+	addFailures(state, update.Failures)
 	state.UnverifiedReply = cmp.Or(update.UnverifiedReply, state.UnverifiedReply)
 	state.RetryTime = cmp.Or(update.RetryTime, state.RetryTime)
 	state.MayBeProcessed = state.MayBeProcessed || update.MayBeProcessed && !state.IsReadOnly

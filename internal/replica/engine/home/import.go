@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine/progress"
 	"github.com/gendry-freight/reprise/internal/replica/engine/tables"
 	"github.com/gendry-freight/reprise/internal/replica/engine/timers"
+	"slices"
 )
 
 // PrefetchImport prepares for ImportTransaction.
@@ -42,6 +43,7 @@ func (s *State) importTransaction(row *exportpb.Transaction, formatVersion uint3
 	}
 	t := s.createTransaction(row.Number)
 	t.Id, t.Program, t.Deployment, t.Input, t.Record = row.Id, row.Program, row.Deployment, row.Input, row.Record
+	t.ChoiceTimes = slices.Clip(row.ChoiceTimes)
 	t.StartTime, t.Duration, t.HasDefaultDeadline = row.StartTime, row.Deadline-row.StartTime, row.HasDefaultDeadline
 	t.StartDigest, t.UsesFetchIds, t.Runnable = row.StartDigest, row.UsesFetchIds, row.IsRunnable
 	t.OperationCount, t.Participants, t.RejectedOperations = row.OperationCount, row.Participants, row.RejectedOperations
@@ -165,6 +167,7 @@ func (s *State) importFetch(pending *enginepb.PendingOperation, row *exportpb.Pe
 	if fetch := row.Fetch; fetch != nil && fetch.MayBeProcessed != nil {
 		pending.Claimed, state.MayBeProcessed, state.HasFailed = row.IsClaimed, *fetch.MayBeProcessed, fetch.HasFailed
 		state.IsReadOnly, state.WasIdempotent, state.SendCallId = fetch.IsReadOnly, fetch.WasIdempotent, fetch.SendCallId
+		state.FailureCount, state.FailureHttpStatus = fetch.FailureCount, fetch.FailureHttpStatus
 		state.KeyHasDigest, state.KeyReplacementCount = fetch.KeyHasDigest, fetch.KeyReplacementCount
 		if hold := fetch.Hold; hold != nil {
 			state.Hold = &enginepb.RequestHold{HttpStatus: hold.HttpStatus, Detail: hold.Detail, IsFromRestore: hold.IsFromRestore, DeadlineDelay: hold.DeadlineDelay}

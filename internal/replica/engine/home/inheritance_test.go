@@ -78,6 +78,7 @@ var transactionFieldRules = map[protoreflect.Name]fieldRules{
 	"ending":                  {exportField: "hold_code"},
 	"runnable":                {exportField: "is_runnable"},
 	"unconsumed_answer_count": {},
+	"choice_times":            {},
 	"pending":                 {},
 	"sent_requests":           {},
 	"operation_count":         {},

@@ -277,6 +277,7 @@ func (s *State) appendToRecord(t *Transaction, encoded []byte) {
 
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
 	s.observeChoice(t, pending, choice)
+	s.recordChoiceTime(t, pending)
 	s.EncodeBuffer = progress.AppendAnswer(s.EncodeBuffer[:0], pending, choice)
 	if s.mayDeferRecordLimit(t, choice, len(s.EncodeBuffer)) {
 		s.appendToRecord(t, s.EncodeBuffer)

@@ -114,7 +114,7 @@ func (f *Scheduler) proposeResult(job *Job, status programpb.ChoiceStatus, resul
 	job.queue.recordReply(byteCount)
 	entry := f.Proposals.ReserveEntry(byteCount)
 	reply := f.newReplies.New()
-	reply.Transaction, reply.Choice = job.Transaction.Number, choice
+	reply.Transaction, reply.Choice, reply.Failures = job.Transaction.Number, choice, job.takeFailures()
 	entry.FetchReplies = append(entry.FetchReplies, reply)
 	f.Proposals.AddRow(job.Transaction.Number, job.Transaction.RowBytes)
 	if job.predicted != nil && !job.predicted.IsPartial && !engine.IsUnusableReply(choice) {

@@ -21,6 +21,8 @@ const (
 // fetchRetry is the state of a job that has had to wait. Its times are those of the loop.
 type fetchRetry struct {
 	failure Failure
+	// loggedAttemptCount is the part of failure.AttemptCount that earlier commands have reported.
+	loggedAttemptCount uint32
 	// delay doubles with each wait.
 	delay time.Duration
 	// startTime is the beginning of the first wait. No attempt starts before earliestTime.
@@ -130,6 +132,17 @@ func (f *Scheduler) recordFailure(job *Job, result platform.FetchResult) {
 	}
 }
 
+// takeFailures returns the failed attempts that no command has reported, or nil.
+func (j *Job) takeFailures() *enginepb.FetchFailures {
+	retry := j.retry
+	if retry == nil || retry.failure.AttemptCount == retry.loggedAttemptCount {
+		return nil
+	}
+	failures := &enginepb.FetchFailures{Count: retry.failure.AttemptCount - retry.loggedAttemptCount, LastHttpStatus: uint32(retry.failure.HTTPStatus)}
+	retry.loggedAttemptCount = retry.failure.AttemptCount
+	return failures
+}
+
 // retryFetch postpones job after a failed attempt, which update describes.
 func (f *Scheduler) retryFetch(job *Job, result platform.FetchResult, update *enginepb.FetchUpdate) {
 	f.recordFailure(job, result)
@@ -157,7 +170,7 @@ func (f *Scheduler) logAndPostponeJob(job *Job, update *enginepb.FetchUpdate) {
 // proposeUpdate calls requeue once update is applied. An earlier claim of job could be ended by update.
 func (f *Scheduler) proposeUpdate(job *Job, update *enginepb.FetchUpdate, requeue func(*Job)) {
 	f.disownClaim(job)
-	update.Transaction, update.Operation = job.Transaction.Number, job.Operation
+	update.Transaction, update.Operation, update.Failures = job.Transaction.Number, job.Operation, job.takeFailures()
 	entry := f.Proposals.ReserveEntryWithCallback(update.SizeVT(), func(isApplied bool) {
 		if isApplied {
 			requeue(job)
