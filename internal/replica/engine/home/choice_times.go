@@ -12,8 +12,8 @@ import (
 const (
 	// maxChoiceTimesBytes has room for about 1,000 times. Beyond it, the older half is dropped.
 	maxChoiceTimesBytes = 10 << 10
-	// minChoiceTimesCapacity has room for the times of a typical transaction.
-	minChoiceTimesCapacity = 32
+	// maxChoiceTimeBytes bounds one time with its tag and its length.
+	maxChoiceTimeBytes = 32
 )
 
 // The tags of historypb.ChoiceTimes and historypb.ChoiceTime.
@@ -32,24 +32,25 @@ func (s *State) recordChoiceTime(t *Transaction, pending *enginepb.PendingOperat
 	default:
 		return
 	}
-	// The generated encoder would need a message on the heap. The length always fits in one byte.
-	buffer := [48]byte{timesTag}
-	encoded := wire.AppendNumber(buffer[:2], operationTag, uint64(progress.GetOperationID(pending.Id)))
-	encoded = wire.AppendNumber(encoded, offsetTag, protowire.EncodeZigZag(s.Root.Time-t.StartTime))
-	encoded = wire.AppendNumber(encoded, failureCountTag, uint64(pending.Fetch.GetFailureCount()))
-	encoded = wire.AppendNumber(encoded, failureStatusTag, uint64(pending.Fetch.GetFailureHttpStatus()))
-	encoded[1] = byte(len(encoded) - 2)
-	if len(t.ChoiceTimes)+len(encoded) > maxChoiceTimesBytes {
-		reader := wire.NewReader(t.ChoiceTimes)
+	times := t.ChoiceTimes
+	if len(times) > maxChoiceTimesBytes-maxChoiceTimeBytes {
+		reader := wire.NewReader(times)
 		for reader.End < maxChoiceTimesBytes/2 && reader.Next() {
 		}
-		t.ChoiceTimes = t.ChoiceTimes[reader.End:]
+		times = times[reader.End:]
 	}
-	// Only this function gives the slice spare capacity.
-	if size := len(t.ChoiceTimes) + len(encoded); size > cap(t.ChoiceTimes) {
-		t.ChoiceTimes = append(s.recordBytes.New(max(minChoiceTimesCapacity, size+size/4)), t.ChoiceTimes...)
+	// Only this function gives the slice spare capacity. It suffices for a message and a reply.
+	start := len(times)
+	if cap(times)-start < maxChoiceTimeBytes {
+		times = append(s.recordBytes.New(start+start/4+maxChoiceTimeBytes*3/2), times...)
 	}
-	t.ChoiceTimes = append(t.ChoiceTimes, encoded...)
+	// The generated encoder would need a message on the heap.
+	times = wire.AppendNumber(append(times, timesTag, 0), operationTag, uint64(progress.GetOperationID(pending.Id)))
+	times = wire.AppendNumber(times, offsetTag, protowire.EncodeZigZag(s.Root.Time-t.StartTime))
+	if state := pending.Fetch; state != nil && state.FailureCount > 0 {
+		times = wire.AppendNumber(wire.AppendNumber(times, failureCountTag, uint64(state.FailureCount)), failureStatusTag, uint64(state.FailureHttpStatus))
+	}
+	times[start+1], t.ChoiceTimes = byte(len(times)-start-2), times
 }
 
 // addFailures counts the failed attempts that a command reports. failures may be nil.
