@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
-	"github.com/gendry-freight/reprise/internal/format/pb/exportpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/home"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
@@ -75,25 +74,11 @@ func TestStepWhoseAnswerFillsTheRecordAppliesWhole(t *testing.T) {
 	}
 }
 
-func TestConversionCountsTheOperationsOfAStepThatWasHeldHalfway(t *testing.T) {
-	c := newPlacementCluster(t, 1)
-	id := c.runBody(0, func(tx *reprise.Tx) error {
-		_ = sendPayment(tx)
-		panic("held")
-	})
-	c.convertStates(func(rows *exportpb.Batch) { rows.Header.FormatVersion, rows.Transactions[0].OperationCount = 5, 0 })
-	if count := c.findOpen(id).OperationCount; count != 1 {
-		t.Errorf("OperationCount is %d, expected 1", count)
-	}
-}
-
-func TestDefaultDeadlineOfAnEarlierSDKAbortsOnlyWithoutAPayment(t *testing.T) {
+func TestDefaultDeadlineAbortsOnlyWithoutAPayment(t *testing.T) {
 	for hasPayment, expected := range map[bool]string{false: abortcode.Deadline, true: ""} {
 		c := newPlacementCluster(t, 1)
-		manifest := c.next[0].DeploymentChanges[0].Manifest
-		manifest.Deadlines, manifest.ChecksUsedMembers = nil, false
+		c.next[0].DeploymentChanges[0].Manifest.Deadlines = nil
 		id := c.runBody(0, func(tx *reprise.Tx) error {
-			tx.AllowAbort() // The step of such an SDK has no forbids_abort either.
 			if hasPayment {
 				_ = sendPayment(tx)
 			}

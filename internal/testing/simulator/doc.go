@@ -19,8 +19,8 @@
 // faults. One in five gives a single group 4 to 16 s of machine and disk faults, and one in a hundred lasts 30 to 60 s.
 // Seeds above 600 that end in 3 last 8 to 14 s and restart whole groups with wrong clocks; about half of them give timers
 // a margin. Every second one has clocks that are 400 h fast, beyond the default deadline and TTL, and branches with equal
-// timeouts. Two seeds in seven shorten address hashes to 2 bits, so that keys collide. In two others the first deployments
-// report worker protocol 1, and may be migrated to protocol 2 under load. One has the smallest work budget, so that work
+// timeouts. Two seeds in seven shorten address hashes to 2 bits, so that keys collide. In two others, transactions have
+// the default deadline of the first three SDKs. One has the smallest work budget, so that work
 // continues in later entries.
 //
 // Seeds from FirstMoveSeed on add up to two groups, keep moving the shards that are in use, and sometimes remove a group.
@@ -117,8 +117,7 @@
 //     restarted, until the faults have ended. It never allows an early timer.
 //   - Only scripted schedules notice a message that expires too soon, or an operation that times out too late.
 //   - order requires a channel message to win only if fewer other transactions have asked for it than it has consumers.
-//   - All simulated nodes run this tree's code and SDK. Other tests cover earlier releases, the conversion and the
-//     quarantine.
+//   - All simulated nodes run this tree's code and SDK. Other tests cover earlier releases and the conversion.
 //   - To justify a missed deadline or a held panic, the checker reads from the state machine whether a transaction with a
 //     claim has an answered request, and what an overdue one still awaits. It compares unresolved requests with the log.
 //   - The checker's copy of the log uses the production state machine. An error in it is found only through the models
