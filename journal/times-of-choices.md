@@ -25,6 +25,6 @@ The limits were a few bytes per suspended contract and 1% of `Apply`.
 - **Rows.** `BenchmarkSnapshot` has 336.8 bytes per suspended contract instead of 333.8. Its reservations are local and take no time. One that another group grants within a second has 4 bytes more, by the encoding.
 - **`Apply`.** Six alternating runs of `BenchmarkApply` on three groups had medians of 30.3 µs before and 29.8 µs after, with a spread of 20%, so time cannot resolve 1% on this machine. I counted instructions with Cachegrind instead, as the difference between runs of 30,000 and 10,000 contracts.
   The engine's packages execute 67,900 per contract, without the runtime's share. The first version added about 900. Encoding in place, without a buffer on the stack, left about 680, or 1.0%.
-- **History.** HISTORY
+- **History.** In one run of 25,000 contracts on each build, the pages of the audits grew from 4.67 to 5.04 times those of the tombstones. That is about 6% of the history, and I did not shrink it.
 
 My first version kept a message in the state as a buffer for the generated encoder. The test that compares a state with its evicted twin refused that.
