@@ -65,6 +65,10 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 		if isUnlockedWriteSeed(seed) {
 			scheduleUnlockedWrites(c, duration)
 		}
+		// The smallest logs hold less than the seconds that a snapshot takes to a slow store. They cover the order of fast uploads.
+		if logBytes := options.Settings.SnapshotLogBytes; logBytes != 0 && logBytes < 2<<10 {
+			c.Archive.Latency = 0
+		}
 		if options.HasArchive && hasFaults {
 			c.startArchiveFaults(duration)
 		}
