@@ -83,7 +83,7 @@ func TestConsoleShowsTransactions(t *testing.T) {
 	h.requireNoError(err)
 	b.waitForTexts("dd", "committed")
 	b.waitForTexts("[data-kind=choice]", "choice: now", "choice: select", "9223372036854775807")
-	b.waitForCount("[data-kind=choice] time", 1)
+	b.waitForCount("[data-kind=choice] time", 2)
 	b.checkLayout("committed")
 
 	h.startTransactionWithDeadline("c-1", settlement.SettleProgram, settlement.Contract{Shipper: "acme", Carrier: "fast", Lane: "a-b", Base: 100, FuelLitres: 1, Escrow: 300})
