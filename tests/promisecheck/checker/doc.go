@@ -14,7 +14,7 @@
 //   - 1.ids-deduplicated: One request per ID is accepted, none after an acknowledgment, and the transaction has that
 //     request's input.
 //   - 1.duplicates-have-originals: A raw request is a duplicate or a conflict only if another one can have taken effect.
-//     One that a node forwarded during a fault may be its own duplicate.
+//     One that a node forwarded during a fault or a change of leader may be its own duplicate.
 //   - 1.start-conflicts-refused, 1.message-conflicts-refused: A known ID with another program, input or payload is a
 //     conflict, never a duplicate.
 //   - 1.retries-never-conflict: A start or message with the stored content is never a conflict, through the Go client or a
@@ -86,7 +86,7 @@
 //     administrator's token.
 //   - operations.restart: SIGTERM ends a node with status 0 within 21 s. Within 60 s, /safe-to-stop and /readyz succeed
 //     and the cluster is healthy.
-//   - operations.upgrade: The cluster serves after a restart on the present release. The first release then exits with
+//   - operations.upgrade: The cluster serves after a restart on the present release. The previous release then exits with
 //     status 1.
 //   - operations.replace, operations.old-machine-refuses: cluster replace succeeds. The old machine answers only
 //     unavailable.
@@ -137,8 +137,7 @@
 //     that is not idempotent.
 //   - retention.outcomes-remain: No outcome expires within retention of its start. An expired one has no result, and keeps
 //     its status, code and timestamp, also after a restart.
-//   - retention.ids-deduplicated: The start of an expired ID is a duplicate, or with another input a conflict. Only
-//     an ID from before the upgrade may get already_used instead.
+//   - retention.ids-deduplicated: The start of an expired ID is a duplicate, or with another input a conflict.
 //   - overload.refuses-or-commits: Some deposits of the overload get overloaded, and none of those exists. Every
 //     acknowledged one commits.
 //
@@ -160,8 +159,7 @@
 // timeout.
 //
 //   - operations.no-abort: No transaction aborts with lock_timeout, or for an unknown outcome that neither the feed nor a
-//     fetch timeout caused. A restored contract's fetch timeout, and aborts within 3.5 s after an upgrade from format
-//     version 2, are accepted.
+//     fetch timeout caused. A restored contract's fetch timeout is accepted.
 //   - operations.no-failed-call: Every valid write and every read of the Go client succeeds. A conflict counts as an
 //     answer. A cancellation that the program has disabled, that follows the commit or that finds no transaction is not valid.
 //

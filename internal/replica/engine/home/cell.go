@@ -59,6 +59,7 @@ func (t *Transaction) AppendCell(buffer []byte) []byte {
 	buffer = tables.AppendBytes(buffer, t.ChoiceTimes)
 	buffer = tables.AppendNumber(tables.AppendNumber(buffer, t.Deployment), t.OperationCount)
 	buffer = tables.AppendNumber(tables.AppendNumber(buffer, t.CancellationCount), t.CancellationHash)
+	buffer = tables.AppendBytes(append(buffer, tables.EncodeFlag(1, t.NeedsPrepare)), t.RemoteReservations)
 	buffer = tables.AppendNumber(tables.AppendNumbers(buffer, t.Participants), len(t.Pending))
 	for _, pending := range t.Pending {
 		buffer = appendPending(buffer, pending)
@@ -100,6 +101,7 @@ func (t *Transaction) DecodeCell(content []byte) {
 	t.ChoiceTimes = r.ReadBytes()
 	t.Deployment, t.OperationCount = r.ReadUint32(), r.ReadUint32()
 	t.CancellationCount, t.CancellationHash = r.ReadUint32(), r.ReadNumber()
+	t.NeedsPrepare, t.RemoteReservations = r.ReadUint8() != 0, r.ReadBytes()
 	t.Participants = r.ReadNumbers(t.Participants)
 	for range r.ReadNumber() {
 		pending := t.allocatePending()
