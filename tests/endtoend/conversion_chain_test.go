@@ -37,10 +37,10 @@ func TestReplacementKeyOfFormat5IsNoOrphan(t *testing.T) {
 	h := conversionHarness{linkPath: filepath.Join(t.TempDir(), "reprise")}
 	testkit.RequireNoError(t, os.Symlink(buildReleasePackage(t, previousrelease.Version5, "cmd/reprise"), h.linkPath))
 	d := startPayoutDrillWith(t, h.linkPath, buildReleasePackage(t, previousrelease.Version5, "tests/endtoend/testdata/payouts"), 1, topology.Archive{})
-	h.harness = d.harness
 	d.reassignFirstKey()
 	d.takeEqualJob("worker")
 	d.requireOutcome("worker", "")
+	h.harness = d.harness
 	h.linkExecutable(getNodeExecutable())
 	h.restartAllNodes()
 	h.runBridge("cluster", "upgrade", "--to=6")
