@@ -7,6 +7,8 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 ### Format 7
 
+- [Opening format version 7: one previous format, and resized clusters](format-version-7.md)
+- [The pause of an upgrade: calls wait, and the bridge is a child process](upgrade-pause.md)
 - [Measuring the phases of a resumption](phases-of-a-resumption.md)
 - [One population on several players](sharded-load.md)
 - [A model of intents and of reads in one pass](model-of-intents.md)

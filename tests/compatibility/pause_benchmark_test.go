@@ -36,7 +36,7 @@ func TestMeasureUpgradePause(t *testing.T) {
 	if *pauseTransactionCount == 0 {
 		t.Skip("-pause-transactions is not set")
 	}
-	installed, w := installPresentRelease(t), &workspace{T: t, ctx: t.Context(), directory: t.TempDir()}
+	installed, w := installPresentRelease(t), &workspace{T: t, ctx: t.Context(), directory: t.ArtifactDir()}
 	w.requireNoError(os.Symlink(installed.present, w.getPath("reprise")))
 	w.requireNoError(previousrelease.Version6.Build(w.ctx, w.getPath("previous"), "cmd/reprise", "-ldflags=-s"))
 	w.requireNoError(previousrelease.Version6.Build(w.ctx, w.getPath(scriptName), "tests/compatibility/testdata/script", "-ldflags=-s -X main.programName="+scriptName))

@@ -13,7 +13,7 @@ var (
 	// Bridge5 opens format version 5 for Bridge6.
 	Bridge5 = Bridge{"reprise-format5", "8b166ddcc8fab449934fc4acdd128c69a4706c11"}
 	// Bridge6 opens format version 6. It is the only one that this release runs.
-	Bridge6 = Bridge{"reprise-format6", "13370893fea072269424535fc74b83881ed75aad"}
+	Bridge6 = Bridge{"reprise-format6", "cb016607ec4927e089615ee153eac1e72b30ea8f"}
 	// Bridges has all of them.
 	Bridges = []Bridge{Bridge4, Bridge5, Bridge6}
 )
