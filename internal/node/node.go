@@ -202,7 +202,8 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		Self: config.Self, Topology: config.Topology, Backend: backend{n}, Logger: config.Logger,
 		Interceptors: []connect.Interceptor{n.metrics.NewInterceptor(), connect.UnaryInterceptorFunc(n.requireEpoch)},
 		AddRoutes:    n.addRoutes, Credentials: n.credentials, RegistryStore: n.registryStore,
-		OwnsSlot: n.ownsSlot.Load, WaitForArchive: revocations.waitForArchive, AwaitUpgrade: n.upgrade.pause.awaitResumption,
+		OwnsSlot: n.ownsSlot.Load, WaitForArchive: revocations.waitForArchive,
+		AwaitUpgrade: n.upgrade.pause.awaitResumption, IsUpgrading: n.isUpgrading,
 	})
 	n.server = api
 	addressesChanged := n.applyAddresses(api)

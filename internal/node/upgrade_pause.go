@@ -25,7 +25,7 @@ const (
 type pauseGate struct {
 	// resumed is nil unless the group is paused.
 	resumed atomic.Pointer[chan struct{}]
-	// lastPauseTime is nil before the first pause.
+	// lastPauseTime is nil before the first pause. A call that has failed before it may have failed because of a pause.
 	lastPauseTime atomic.Pointer[time.Time]
 }
 
@@ -53,6 +53,15 @@ func (g *pauseGate) awaitResumption(ctx context.Context, firstFailureTime time.T
 	}
 	lastPauseTime := g.lastPauseTime.Load()
 	return lastPauseTime != nil && lastPauseTime.After(firstFailureTime) && time.Now().Before(deadline)
+}
+
+// coverHandover follows the commit, after which the groups may take long to load their states.
+func (g *pauseGate) coverHandover() { g.lastPauseTime.Store(new(time.Now().Add(maxUpgradeDelay))) }
+
+// isUpgrading implements server.Config.IsUpgrading. Another group can be paused before this node knows of it.
+func (n *node) isUpgrading() bool {
+	lastPauseTime := n.upgrade.pause.lastPauseTime.Load()
+	return n.config.Successor != "" || lastPauseTime != nil && time.Now().Before(*lastPauseTime)
 }
 
 // sharedListener lets a server keep its connections after another process has taken over the socket.
@@ -92,13 +101,13 @@ func (n *node) yieldToSuccessor(ctx context.Context, listener *sharedListener, u
 	}
 	n.server.YieldToSuccessor()
 	n.upgrade.pause.setPaused(false)
-	// The successor may still load its state when a later call fails.
-	n.upgrade.pause.lastPauseTime.Store(new(time.Now().Add(maxUpgradeDelay)))
+	n.upgrade.pause.coverHandover()
 	ctx, cancel := context.WithTimeout(ctx, maxUpgradeDelay)
 	defer cancel()
-	debug.FreeOSMemory()
-	for interval := minLingerTime; contexttime.Sleep(ctx, interval) && !n.server.IsIdle(); {
-		interval = upgradePollInterval
+	if contexttime.Sleep(ctx, minLingerTime) && !n.server.IsIdle() {
+		debug.FreeOSMemory() // A wait may keep this process for long.
+	}
+	for !n.server.IsIdle() && contexttime.Sleep(ctx, upgradePollInterval) {
 	}
 	return nil
 }

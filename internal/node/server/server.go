@@ -48,6 +48,8 @@ type Config struct {
 	ForwardTimeout time.Duration
 	// AwaitUpgrade is that of routing.Config, for the calls that the server forwards.
 	AwaitUpgrade func(context.Context, time.Time) bool
+	// IsUpgrading, unless nil, reports whether an upgrade may be the cause of a failure. The server then also repeats reads.
+	IsUpgrading func() bool
 	// Interceptors wrap every call of every service.
 	Interceptors []connect.Interceptor
 	// AddRoutes, unless nil, is called once by New.
@@ -99,6 +101,7 @@ func New(config Config) *Server {
 		ConfirmShardMap: server.confirmShardMap, AwaitUpgrade: config.AwaitUpgrade,
 	}
 	api := &service{group: config.Self.Group, backend: config.Backend, forwardingRouter: routing.New(routes), confirmShardMap: server.confirmShardMap}
+	api.isUpgrading = config.IsUpgrading
 	server.relay = &callRelay{
 		routes:        indirect.NewRouteTable(config.Self, server.transport, api.forwardingRouter.GetTopology),
 		nodeTransport: server.transport, clientTransport: rpc.NewTransport(relayCredentials),

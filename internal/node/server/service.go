@@ -24,7 +24,9 @@ import (
 type service struct {
 	group           int
 	confirmShardMap func(context.Context) bool
-	refusals        refusalDelayer
+	// isUpgrading is Config.IsUpgrading.
+	isUpgrading func() bool
+	refusals    refusalDelayer
 	// The embedded Submit is never called; see newHandler.
 	reprisev1connect.UnimplementedRepriseServiceHandler
 	backend routing.Node
@@ -153,6 +155,9 @@ func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*re
 		router = s.selectRouter(ctx) // The replica learns of no further move.
 	}
 	response, err := router.Read(ctx, request)
+	if refusal := rpc.DecodeError(err); rpc.IsRetryable(refusal) && refusal.Code != rpc.Overloaded && s.isUpgrading != nil && s.isUpgrading() && MayForward(ctx) {
+		response, err = s.forwardingRouter.Read(ctx, request)
+	}
 	// Any replica coordinates a read, so NOT_LEADER means that this node runs none at present.
 	if refusal := rpc.DecodeError(err); refusal != nil && refusal.Code == rpc.NotLeader && MayForward(ctx) {
 		err = reprisev1.NewError(rpc.Unavailable, "%s", refusal.Message)
