@@ -92,7 +92,7 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, frame *peerpb.Frame) {
 	if !isAccepted {
 		return
 	}
-	frame.ReadRequests = r.shardMap.refuseReads(from, frame.ReadRequests, r.IsLeading())
+	r.shardMap.refuseReads(from, frame, r.IsLeading())
 	if frame.Status != nil && from.Group == r.config.Self.Group {
 		r.receiveStatus(from.Slot, frame.Status)
 	} else {
@@ -146,7 +146,7 @@ func (r *Replica) acceptHeader(from platform.NodeID, frame *peerpb.Frame) (isAcc
 		r.updateLeadership()
 	}
 	leaderChanged = r.peers.LearnLeader(from, frame)
-	if frame.Probe || (!r.IsLeading() && len(frame.Chunks) > 0) {
+	if frame.Probe || (!r.IsLeading() && len(frame.Chunks)+len(frame.IntentRequests) > 0) {
 		r.peers.Send(from, r.lostState.newProbeReply(from.Group, !r.isStopped && !r.divergence.isDiverged))
 	}
 	r.lostState.observeFrame(from, frame)

@@ -20,10 +20,13 @@
 //
 // # Reads see committed snapshots
 //
-//   - Scripted schedules: TestReadWaitsForCommitThatOneGroupHasNotApplied, TestCommitBetweenSamplesOfOneRead,
+//   - Scripted schedules: TestReadIncludesCommitThatOneGroupHasNotApplied, TestReadWaitsForSilentHome,
+//     TestCommitBetweenSamplesOfOneRead, TestReadsRaceWithCommits,
 //     TestPausedLeaderWakesAfterSuccessorCommitted, TestDeadlinePassesWhileParticipantIsPreparedAndDown.
 //   - Other tests: TestDeposedLeaderServesNoRead in consensus.
-//   - Simulator checks: read, money, lock.
+//   - Intents: TestCommitFollowsAReadThatHasMissedItsIntent, TestReservationWaitsForAReportedCredit,
+//     TestReservationWithoutADebitGetsAnIntent, TestAnswerFromALaterEpochMakesItsHomeCut, TestHotCounterMovesBetweenItsCommits.
+//   - Simulator checks: read, intent, money, lock.
 //   - Promise check: 2.*.
 //
 // # Replicas agree, or the transaction is refused
@@ -59,6 +62,8 @@
 //   - Scripted schedules: TestMinorityCommitsNothingAndDeadlinesAbortAfterwards, TestCommitsResumeInTime,
 //     TestGroupFailsInEachPhaseOfCommit, TestUnreachableGroupAffectsOnlyItsOwnTransactions,
 //     TestPublicationsForUnreachableSubscriberAreBounded, TestFailingReadsLeaveNoSessionsInOtherGroups.
+//   - Intents: TestUnusedIntentEndsInTime, TestSuccessorEndsTheIntentsOfADeadLeader,
+//     TestHotCounterIsCreditedWhileItsOwnerIsUnreachable, TestDecisionThatWaitsForOneOwnerPreparesAfterItsTimeout.
 //   - Other tests: TestFailoverTime, TestLeaderThatHearsNobodyIsReplaced in consensus.
 //   - Simulator checks: durability, time, liveness.
 //   - Promise check: 5.*.
