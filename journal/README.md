@@ -13,6 +13,8 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [One population on several players](sharded-load.md)
 - [A model of intents and of reads in one pass](model-of-intents.md)
 - [Reads in one pass](reads-in-one-pass.md)
+- [Checking intents and one-pass reads on real processes](counter-check.md)
+- [The leader's own hash in its entry: refuted](leader-hash.md)
 
 ### Format 6
 
