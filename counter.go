@@ -10,11 +10,12 @@ import (
 )
 
 // Counter holds a non-negative int64 per key, initially zero. Transactions take no lock on a counter,
-// because every decrement is covered by a [Reservation]. Only a reservation or a credit that would fail waits for
-// undecided transactions.
+// because every decrement is covered by a [Reservation]. A reservation that the value covers is granted at once.
 //
-// A reservation that would fail first waits for the outcomes of programs that have already ended: for about 1 s at most,
-// unless the home group of one is unreachable.
+// A reservation that would fail, and [Counter.Get], include every commit that was reported before them. So they first wait
+// for an answer from each group that may have just committed a change of that key, which lasts while one is unreachable.
+// Such a reservation may also wait about 1 s for programs that have ended, but have not committed.
+// A credit waits only if it takes the value to 2^62 or more.
 type Counter struct {
 	name string
 }

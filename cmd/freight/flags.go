@@ -80,6 +80,7 @@ func addEnvironmentFlags(flags *pflag.FlagSet) *environmentFlags {
 	flags.StringVar(&e.options.Archive.URL, "archive", "", "archive the started cluster at this `URL`, such as file:///DIRECTORY")
 	flags.Var(durationtext.NewFlag(&e.options.SyncDelay, 0), "fsync-delay", "add this to each fsync of the started nodes")
 	flags.StringSliceVar(&e.options.FeedAddresses, "feed", nil, "use the running feed at this `host:port` address; with --cluster, list all that its groups use")
+	flags.StringVar(&e.options.KeptDirectory, "keep-data", "", "create this `directory` for the data of the started nodes, and keep it")
 	flags.BoolVar(&e.options.EnableProfiling, "enable-profiling", false, "print the pprof addresses of the started nodes")
 	flags.BoolVar(&e.options.FeedHTTP2, "feed-http2", false, "let the started nodes reach a read-only feed with HTTP/2")
 	flags.IntVar(&e.options.FetchConcurrency, "fetch-concurrency", 0, "limit of quote requests in flight in a started cluster (default: the node's)")

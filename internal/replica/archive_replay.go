@@ -49,11 +49,17 @@ func (r *LogReplay) ApplyEntry(index uint64, data []byte) (*enginepb.Entry, *eng
 	}
 	result := machine.state.Apply(&r.entry)
 	r.unconfirmed.Push(indexedHash{index, machine.state.GetAttestedHash()})
+	return &r.entry, result, r.WriteStores()
+}
+
+// WriteStores does the background work that the entries so far have caused.
+func (r *LogReplay) WriteStores() error {
+	machine := &r.checkpoint.machine
 	err := machine.data.Err()
 	if machine.data.GetBacklogBytes() > 0 {
 		err = machine.data.WriteBackWithoutLoop()
 	}
-	return &r.entry, result, cmp.Or(err, machine.cells.RunJobs())
+	return cmp.Or(err, machine.cells.RunJobs())
 }
 
 // WriteRestored fills the empty stateDirectory with the first snapshot of a restored group.

@@ -43,10 +43,12 @@ type Options struct {
 	// FeedArguments are passed to a feed that is started.
 	FeedArguments []string
 	// GroupCount, Settings, Secure, EnableProfiling and FetchConcurrency apply to a cluster that is started.
-	GroupCount       int
-	Settings         topology.Settings
-	Secure           bool
-	EnableProfiling  bool
+	GroupCount      int
+	Settings        topology.Settings
+	Secure          bool
+	EnableProfiling bool
+	// KeptDirectory, unless empty, is created instead of a temporary directory, and is not removed.
+	KeptDirectory    string
 	FetchConcurrency int
 	// FeedHTTP2 sets http2 for the feed of such a cluster, if it is read-only.
 	FeedHTTP2 bool
@@ -170,10 +172,10 @@ func (o *Options) Logf(format string, arguments ...any) {
 	fmt.Fprintf(o.Log, format+"\n", arguments...)
 }
 
-func (e *Environment) startComponents(ctx context.Context) error {
-	executable, err := os.Executable()
-	if err != nil {
-		return err
+func (e *Environment) createDirectory() (err error) {
+	if e.KeptDirectory != "" {
+		e.directory = e.KeptDirectory
+		return os.Mkdir(e.directory, 0o700)
 	}
 	e.directory, err = os.MkdirTemp("", "freight-")
 	if err != nil {
@@ -184,6 +186,17 @@ func (e *Environment) startComponents(ctx context.Context) error {
 			e.Logf("cannot remove temporary data: %v", err)
 		}
 	})
+	return nil
+}
+
+func (e *Environment) startComponents(ctx context.Context) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if err := e.createDirectory(); err != nil {
+		return err
+	}
 	endpoint, err := e.connectFeed(ctx, executable)
 	if err != nil {
 		return err

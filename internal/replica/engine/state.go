@@ -152,6 +152,9 @@ func (s *State) SetAddressHashBits(bitCount int) {
 	s.shared.AddressHasher = progress.AddressHasher{Shift: uint8(64 - bitCount)}
 }
 
+// SetWorkLimit replaces core.DefaultWorkLimit, so that tests reach the tasks. It has the conditions of SetAddressHashBits.
+func (s *State) SetWorkLimit(limit int) { s.shared.WorkLimit = limit }
+
 // EnableEagerEviction keeps no record decoded, which is slow. Tests compare such a state with an ordinary one, to find a change
 // that does not reach its cell.
 func (s *State) EnableEagerEviction() { s.registry.EnableEagerEviction() }

@@ -49,6 +49,8 @@ type Options struct {
 	OmitsFinish bool
 	// LogOutput, unless nil, receives the logs of all replicas and the simulator's own.
 	LogOutput io.Writer
+	// recordEntry, unless nil, gets each committed entry with commands once.
+	recordEntry func(c *Cluster, group int, data []byte)
 }
 
 // Result describes a finished run.

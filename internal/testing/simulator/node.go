@@ -214,6 +214,9 @@ func (o observer) checkCommit(index uint64, data []byte) {
 			c.Archive.recordClaims(index, decodeEntry(data), c.Checker.GetState(o.ID.Group))
 			c.Archive.checkAborts(index, c.Checker.ListLastOutcomes(o.ID.Group), c.Checker.GetState(o.ID.Group))
 		}
+		if c.options.recordEntry != nil {
+			c.options.recordEntry(c, o.ID.Group, data)
+		}
 		o.runEntryHook(c.Hooks.OnCommit, data)
 	}
 }

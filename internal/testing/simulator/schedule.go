@@ -21,9 +21,15 @@ const (
 // The seed selects the topology, the settings, and a subset of the actions and faults with their rates. A run
 // that omits most kinds reaches states that a uniform mix of all kinds would almost never reach.
 func RunSchedule(seed uint64, logOutput io.Writer) Result {
+	return runSchedule(Options{Seed: seed, LogOutput: logOutput})
+}
+
+// runSchedule takes only the seed and the outputs from given.
+func runSchedule(given Options) Result {
+	seed := given.Seed
 	random := rand.New(rand.NewPCG(seed, 0))
 	options := Options{
-		Seed: seed, LogOutput: logOutput, HasArchive: seed%4 == 1,
+		Seed: seed, LogOutput: given.LogOutput, recordEntry: given.recordEntry, HasArchive: seed%4 == 1,
 		GroupCount:   drawElement(random, 1, 1, 2, 2, 2, 3),
 		SegmentBytes: drawElement[int64](random, 8<<10, 16<<10, 32<<10),
 		Settings: topology.Settings{

@@ -9,7 +9,7 @@ import (
 // setWorkBudget applies Options.WorkBudget, before state gets its next entry.
 func (c *Cluster) setWorkBudget(state *engine.State) {
 	if budget := c.options.WorkBudget; budget != 0 {
-		getField(reflect.ValueOf(state), "shared", "WorkLimit").SetInt(int64(budget))
+		state.SetWorkLimit(budget)
 	}
 }
 

@@ -25,6 +25,7 @@ var (
 	workerCount     = flag.Int("workers", runtime.GOMAXPROCS(0), "the `number` of schedules that run at once")
 	maxFailureCount = flag.Int("max-failures", 20, "stop after this `number` of failures")
 	replaySeed      = flag.Uint64("replay", 0, "run only this `seed`, and print its logs")
+	logDirectory    = flag.String("record", "", "write the committed logs of the seeds into `directory`, for the command replay")
 	showsCoverage   = flag.Bool("coverage", false, "print in how many schedules each event occurred")
 	profilePath     = flag.String("cpu-profile", "", "write a CPU profile to `file`")
 )
@@ -47,6 +48,8 @@ func main() {
 	run := runRange
 	if *replaySeed != 0 {
 		run = replaySchedule
+	} else if *logDirectory != "" {
+		run = recordRange
 	}
 	if err := runProfiled(run); err != nil {
 		fmt.Fprintln(os.Stderr, "simulate:", err)
@@ -77,6 +80,14 @@ func replaySchedule() error {
 		return err
 	}
 	return result.Violation
+}
+
+func recordRange() error {
+	err := os.MkdirAll(*logDirectory, 0o755)
+	for seed := *firstSeed; err == nil && seed < *firstSeed+*seedCount; seed++ {
+		_, err = simulator.RecordSchedule(seed, *logDirectory)
+	}
+	return err
 }
 
 func runRange() error {
