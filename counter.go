@@ -14,7 +14,8 @@ import (
 //
 // A reservation that would fail, and [Counter.Get], include every commit that was reported before them. So they first wait
 // for an answer from each group that may have just committed a change of that key, which lasts while one is unreachable.
-// Such a reservation may also wait about 1 s for programs that have ended, but have not committed.
+// Such a reservation may also wait about 1 s for programs that have ended, but have not committed. Do not rely on that:
+// what a transaction credits or frees is certain to be available only once its outcome is reported.
 // A credit waits only if it takes the value to 2^62 or more.
 type Counter struct {
 	name string

@@ -43,7 +43,10 @@ The first lets a service see a request whose cause never commits, and the second
 ## Costs
 
 - A read, a program's `Get` and a refused `Reserve` wait for each home with an intent on the counter. The latter two take one or two barriers, which are rounds through both logs.
-- A failing reservation no longer waits for another group's undecided credit.
+- A failing reservation no longer waits for another group's transaction that has ended and is undecided, whether that credits the counter or holds a reservation on it.
+  So its result in those milliseconds [depends on that transaction's home](reservation-and-undecided-holder.md) again, which an independent check on real processes showed in three of three runs.
+  The home could delay its answer to the barrier until such transactions are decided. But a barrier names no counter, so one slow replay or one unreachable third group would delay every refusal, `Get` and lock timeout
+  in that owner by up to 1 s. That was not built. A request that came a moment earlier was always refused, and the SDK's documents now promise funds only from the reported outcome on.
 - A suspended contract stores the address and the amount of its remote reservation.
 
 ## Measurements

@@ -14,8 +14,8 @@ import (
 )
 
 // A reservation that would fail first waits for the transactions that are prepared on its counter. The home group does
-// not prepare. It marks the counters of its finished transactions instead, so that the answer
-// does not depend on the home of such a transaction.
+// not prepare. It marks the counters of its finished transactions instead, and those delay it too. A
+// transaction of another group that awaits intents has no mark, so a reservation waits for it only once it has committed.
 //
 // An unreachable participant can keep a transaction undecided. It had not committed at the time of the request, so a
 // refusal is correct too, and follows after maxUndecidedWait. While a counter has a mark that is that old, its later
