@@ -7,10 +7,13 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 ### Format 7
 
+- [Opening format version 7: one previous format, and resized clusters](format-version-7.md)
+- [The pause of an upgrade: calls wait, and the bridge is a child process](upgrade-pause.md)
 - [Measuring the phases of a resumption](phases-of-a-resumption.md)
 - [Intents instead of prepares](intents.md)
 - [Requesting intents: reuse, floors and prediction](requests-for-intents.md)
 - [One population on several players](sharded-load.md)
+- [The times of a transaction's choices](times-of-choices.md)
 - [A model of intents and of reads in one pass](model-of-intents.md)
 - [Reads in one pass](reads-in-one-pass.md)
 - [Checking intents and one-pass reads on real processes](counter-check.md)
