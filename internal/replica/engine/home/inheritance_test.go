@@ -58,7 +58,6 @@ var transactionFieldRules = map[protoreflect.Name]fieldRules{
 	"cancellation":           {stage: copied},
 	"parent_abort":           {stage: copied},
 	"topic_cursors":          {stage: copied},
-	"deadline_extensions":    {stage: copied},
 	"undone_abort_backup_id": {stage: copied},
 	// The aborting parent keeps the shard from moving, and a drain ends its wait for the archive.
 	"awaits_archived_abort": {exportField: notExported},
@@ -66,7 +65,8 @@ var transactionFieldRules = map[protoreflect.Name]fieldRules{
 	"unreleased_groups": {exportField: notExported},
 	"pending_releases":  {stage: copied, followUp: copied, exportField: notExported},
 	// The cursors of scans end with a move or an upgrade.
-	"scan_number": {stage: derived, exportField: notExported},
+	"deadline_extensions": {stage: copied, exportField: notExported},
+	"scan_number":         {stage: derived, exportField: notExported},
 	// Retention begins with the first stage, and ends no earlier than limits.DefaultDeadline after the present one began.
 	"retention_start_time": {stage: derived},
 	"retention_end_time":   {stage: derived},
