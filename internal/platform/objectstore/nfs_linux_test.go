@@ -20,7 +20,10 @@ func TestDirectoryOnNFSNeedsALookupCacheWithoutMissingNames(t *testing.T) {
 			for _, mount := range mounts {
 				if mount.FSType == "proc" {
 					mount.FSType = "nfs"
-				} else if mount.FSType = test.fileSystemType; test.lookupCache != "" {
+					continue
+				}
+				mount.FSType = test.fileSystemType
+				if test.lookupCache != "" {
 					mount.SuperOptions["lookupcache"] = test.lookupCache
 				}
 			}
