@@ -30,7 +30,6 @@ A cluster of format 6 has no confirmations. Its conversion marks every transacti
 
 ## Cost
 
-MEASUREMENTS
 
 - A lossy restore, and a rehearsal, commit nothing until the clients have listed their work. An operator who confirms everything gets the old behavior, without its holds by deadlines.
 - An unconfirmed ID takes 24 bytes and its index on each replica. A cluster that was never restored compares one pointer at each commit and start.

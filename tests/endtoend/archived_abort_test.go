@@ -33,6 +33,7 @@ func TestRestoreUndoesNoReportedAbort(t *testing.T) {
 	d.harness, _ = startConfiguredCluster(t, d.config)
 	d.waitForLostLog(0)
 	mountDirectory(t, mountPoint, archiveDirectory)
+	d.waitForArchive() // Until the next upload, a wait for an abort of the cut fails.
 	d.submitJobs(id, id, "replaced")
 	d.resumeAndCheck()
 	d.requireOutcome(id, "cancelled")

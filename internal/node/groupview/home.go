@@ -262,7 +262,10 @@ func addFetch(wait *reprisev1.TransactionWait, pending *enginepb.PendingOperatio
 	if fetch.MayBeProcessed {
 		wait.Description += "; it may have been processed in the attempt " + fetch.Attempt
 	}
-	if pending.Fetch.GetHold() != nil {
+	if hold := pending.Fetch.GetHold(); hold.GetIsFromRestore() && (!pending.Fetch.MayBeProcessed || hold.AwaitsConfirmation) {
+		wait.Description += ", and is deferred: " + fetch.HoldCause
+		return
+	} else if hold != nil {
 		wait.Description += ", and waits for 'reprise tx resolve': " + fetch.HoldCause
 		return
 	}

@@ -1486,8 +1486,10 @@ type Ending struct {
 	AwaitsIntents bool `protobuf:"varint,14,opt,name=awaits_intents,json=awaitsIntents,proto3" json:"awaits_intents,omitempty"`
 	// In PHASE_HELD, the transaction is held until it may commit after a restore. In PHASE_FINISHED, its prepares precede a lossy restore.
 	AwaitsConfirmation bool `protobuf:"varint,200,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With awaits_confirmation in PHASE_HELD, the time that was left until the deadline when the hold began.
+	DeadlineDelay int64 `protobuf:"varint,201,opt,name=deadline_delay,json=deadlineDelay,proto3" json:"deadline_delay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
@@ -1679,6 +1681,13 @@ func (x *Ending) GetAwaitsConfirmation() bool {
 		return x.AwaitsConfirmation
 	}
 	return false
+}
+
+func (x *Ending) GetDeadlineDelay() int64 {
+	if x != nil {
+		return x.DeadlineDelay
+	}
+	return 0
 }
 
 // PendingOperation is an operation without a choice.
@@ -2652,7 +2661,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xb7\a\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"\xdf\a\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -2682,7 +2691,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0fwrite_lease_end\x18\" \x01(\x03R\rwriteLeaseEnd\x129\n" +
 	"\x19write_lease_renewal_count\x18# \x01(\rR\x16writeLeaseRenewalCount\x12%\n" +
 	"\x0eawaits_intents\x18\x0e \x01(\bR\rawaitsIntents\x120\n" +
-	"\x13awaits_confirmation\x18\xc8\x01 \x01(\bR\x12awaitsConfirmation\"\xf1\x03\n" +
+	"\x13awaits_confirmation\x18\xc8\x01 \x01(\bR\x12awaitsConfirmation\x12&\n" +
+	"\x0edeadline_delay\x18\xc9\x01 \x01(\x03R\rdeadlineDelay\"\xf1\x03\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +

@@ -1385,6 +1385,13 @@ func (m *Ending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.DeadlineDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineDelay))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.AwaitsConfirmation {
 		i--
 		if m.AwaitsConfirmation {
@@ -3122,6 +3129,9 @@ func (m *Ending) SizeVT() (n int) {
 	}
 	if m.AwaitsConfirmation {
 		n += 3
+	}
+	if m.DeadlineDelay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeadlineDelay))
 	}
 	if m.AbortNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbortNumber))
@@ -7749,6 +7759,25 @@ func (m *Ending) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsConfirmation = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineDelay", wireType)
+			}
+			m.DeadlineDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 300:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbortNumber", wireType)
@@ -13894,6 +13923,25 @@ func (m *Ending) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsConfirmation = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineDelay", wireType)
+			}
+			m.DeadlineDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 300:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbortNumber", wireType)

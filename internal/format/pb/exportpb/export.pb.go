@@ -1527,6 +1527,8 @@ type Transaction struct {
 	PanicDiagnostic  string `protobuf:"bytes,23,opt,name=panic_diagnostic,json=panicDiagnostic,proto3" json:"panic_diagnostic,omitempty"`
 	// The bridge exports no such transaction.
 	AwaitsConfirmation bool `protobuf:"varint,24,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
+	// reprise.engine.v1.Ending.deadline_delay.
+	DeadlineDelay int64 `protobuf:"varint,300,opt,name=deadline_delay,json=deadlineDelay,proto3" json:"deadline_delay,omitempty"`
 	// The timers of the SELECT operations that were answered since the last step, which may reject their messages.
 	StoppedTimers []*StoppedTimer `protobuf:"bytes,26,rep,name=stopped_timers,json=stoppedTimers,proto3" json:"stopped_timers,omitempty"`
 	// The operations whose messages the present deployment has rejected.
@@ -1761,6 +1763,13 @@ func (x *Transaction) GetAwaitsConfirmation() bool {
 		return x.AwaitsConfirmation
 	}
 	return false
+}
+
+func (x *Transaction) GetDeadlineDelay() int64 {
+	if x != nil {
+		return x.DeadlineDelay
+	}
+	return 0
 }
 
 func (x *Transaction) GetStoppedTimers() []*StoppedTimer {
@@ -3762,7 +3771,7 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\x15origin_monotonic_time\x18f \x01(\x03R\x13originMonotonicTime\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xe1\x11\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x89\x12\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -3792,7 +3801,8 @@ const file_reprise_export_v1_export_proto_rawDesc = "" +
 	"\fcancellation\x18\x7f \x01(\v2\x1f.reprise.export.v1.CancellationR\fcancellation\x12-\n" +
 	"\x13is_held_after_panic\x18\x16 \x01(\bR\x10isHeldAfterPanic\x12)\n" +
 	"\x10panic_diagnostic\x18\x17 \x01(\tR\x0fpanicDiagnostic\x12/\n" +
-	"\x13awaits_confirmation\x18\x18 \x01(\bR\x12awaitsConfirmation\x12F\n" +
+	"\x13awaits_confirmation\x18\x18 \x01(\bR\x12awaitsConfirmation\x12&\n" +
+	"\x0edeadline_delay\x18\xac\x02 \x01(\x03R\rdeadlineDelay\x12F\n" +
 	"\x0estopped_timers\x18\x1a \x03(\v2\x1f.reprise.export.v1.StoppedTimerR\rstoppedTimers\x12/\n" +
 	"\x13rejected_operations\x18\x1b \x03(\rR\x12rejectedOperations\x12P\n" +
 	"\x11cancelled_fetches\x18\x1c \x03(\v2#.reprise.export.v1.PendingOperationR\x10cancelledFetches\x12X\n" +

@@ -1450,6 +1450,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeadlineDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineDelay))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.ChoiceTimes) > 0 {
 		i -= len(m.ChoiceTimes)
 		copy(dAtA[i:], m.ChoiceTimes)
@@ -4314,6 +4321,9 @@ func (m *Transaction) SizeVT() (n int) {
 	l = len(m.ChoiceTimes)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeadlineDelay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeadlineDelay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10163,6 +10173,25 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				m.ChoiceTimes = []byte{}
 			}
 			iNdEx = postIndex
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineDelay", wireType)
+			}
+			m.DeadlineDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19174,6 +19203,25 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ChoiceTimes = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineDelay", wireType)
+			}
+			m.DeadlineDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -59,7 +59,7 @@ func (s *State) passDeadline(t *Transaction) {
 	if s.suspendDeadline(t) || s.suspendFollowUpDeadline(t) {
 		return
 	}
-	if len(t.SentRequests) == 0 && !t.HasUnresolvedRequest() && !t.awaitsConfirmation() {
+	if len(t.SentRequests) == 0 && !t.HasUnresolvedRequest() {
 		s.abortAtDeadline(t)
 		return
 	}

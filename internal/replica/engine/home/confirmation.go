@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -11,11 +12,13 @@ import (
 
 // After a restore, a transaction neither sends nor commits while it is unconfirmed, or if the archive has its abort. It runs up to that
 // point. A request then waits as a deferred one; see restore.go. A commit revokes its prepares and holds the transaction, so that it delays
-// no read, and the program runs again once it may commit. Its deadline passes meanwhile without an abort.
+// no read, and the program runs again once it may commit. Both suspend the deadline.
 
 const (
 	unconfirmedDiagnostic = "a lossy restore, until its ID is confirmed; see 'reprise restore confirm --help'"
 	sourceAbortDiagnostic = "an abort in the source cluster of a restore, so a client may have replaced it; see 'reprise restore confirm --help'"
+	// minRepetitionTime is left until the deadline when the program of a held commit runs again.
+	minRepetitionTime = time.Second
 )
 
 func (t *Transaction) awaitsConfirmation() bool { return t.Ending.GetAwaitsConfirmation() }
@@ -47,13 +50,14 @@ func (s *State) holdUnconfirmedCommit(t *Transaction) bool {
 	}
 	s.scheduleSourceAbort(t)
 	s.holdTransaction(t, nil, cmp.Or(obstacle, unconfirmedDiagnostic))
-	t.Ending.AwaitsConfirmation = true
+	t.Ending.AwaitsConfirmation, t.Ending.DeadlineDelay = true, s.GetTimerDistance(t.GetDeadline())
 	return true
 }
 
 // continueIfConfirmed is part of the review of t in a restored group.
 func (s *State) continueIfConfirmed(t *Transaction) {
 	if t.IsHeld() && t.awaitsConfirmation() && len(t.Ending.Awaited) == 0 && s.describeCommitObstacle(t) == "" {
+		s.continueDeadline(t, max(t.Ending.DeadlineDelay, minRepetitionTime.Microseconds()))
 		s.resumeHeldTransaction(t)
 		if t.IsRunnable() {
 			s.reportRunnable(t)

@@ -131,7 +131,7 @@ func (s *State) HandleStarted(reply *exchange.Message) {
 
 // ExpireDeadline is called when the timers.Deadline of a transaction has fired.
 func (s *State) ExpireDeadline(number uint64) {
-	if t := s.expireOrModifyTransaction(number); t != nil && t.MissedDeadline == 0 && t.findRestoreHold() == nil && !s.IsHiddenFollowUp(t) {
+	if t := s.expireOrModifyTransaction(number); t != nil && t.MissedDeadline == 0 && t.findRestoreHold() == nil && !t.awaitsConfirmation() && !s.IsHiddenFollowUp(t) {
 		s.FailAssertion("the deadline %d of transaction %d has fired early", t.GetDeadline(), number)
 	}
 }

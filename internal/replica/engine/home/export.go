@@ -47,6 +47,7 @@ func (s *State) exportTransaction(e *core.Exporter, t *Transaction) {
 	}
 	if ending := t.Ending; t.IsHeld() {
 		row.IsHeldAfterPanic, row.PanicDiagnostic, row.AwaitsConfirmation = true, ending.Diagnostic, ending.AwaitsConfirmation
+		row.DeadlineDelay = ending.DeadlineDelay
 		row.HoldCode, row.HoldMessage = ending.HoldCause.GetCode(), ending.HoldCause.GetMessage()
 		row.HasReturned, row.CancelledOperations = ending.HasReturned, ending.CancelledOperations
 	}

@@ -77,7 +77,7 @@ func (s *State) importHeldState(t *Transaction, row *exportpb.Transaction) {
 	if row.HoldCode != "" {
 		t.Ending.HoldCause = &enginepb.Failure{Code: row.HoldCode, Message: row.HoldMessage}
 	}
-	t.Ending.AwaitsConfirmation = row.AwaitsConfirmation
+	t.Ending.AwaitsConfirmation, t.Ending.DeadlineDelay = row.AwaitsConfirmation, row.DeadlineDelay
 }
 
 func (s *State) importAbortState(t *Transaction, row *exportpb.Transaction) {

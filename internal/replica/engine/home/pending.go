@@ -181,7 +181,7 @@ func (s *State) cancelOperation(t *Transaction, id uint32) {
 			t.CancelledFetches = append(t.CancelledFetches, &enginepb.PendingOperation{Id: id, FetchId: pending.FetchId})
 		}
 		if isHeldByRestore(pending) {
-			s.continueDeadline(t, pending)
+			s.continueDeadline(t, pending.Fetch.Hold.DeadlineDelay)
 		}
 		t.abandonRequest(pending)
 		s.removePending(t, pending)

@@ -83,7 +83,7 @@ func (s *State) ResendReadOnlyRequests() {
 	s.visitPendingFetches(func(t *Transaction, pending *enginepb.PendingOperation) {
 		if state := pending.Fetch; isHeldByRestore(pending) && s.catalog.IsReadOnly(pending.Endpoint) {
 			state.IsReadOnly, state.KeyHasDigest = true, state.KeyHasDigest || state.FirstSendTime == 0
-			s.continueDeadline(t, pending)
+			s.continueDeadline(t, pending.Fetch.Hold.DeadlineDelay)
 			s.resendRequest(t, pending, false)
 			s.scheduleReview(t)
 		}
@@ -137,7 +137,7 @@ func (s *State) endRestoreHold(t *Transaction, pending *enginepb.PendingOperatio
 	if s.restoration.IsEndpointHeld(pending.Endpoint) {
 		s.restoration.AddSourceRequest(s.GetIdempotencyKey(t, pending), pending.Body)
 	}
-	s.continueDeadline(t, pending)
+	s.continueDeadline(t, pending.Fetch.Hold.DeadlineDelay)
 	s.scheduleSourceAbort(t)
 	if isSend && pending.Fetch.FirstSendTime == 0 {
 		s.avoidOrphanKey(t, pending)
@@ -172,7 +172,7 @@ func (s *State) sendHeldRequest(t *Transaction, pending *enginepb.PendingOperati
 func (s *State) sendDeferredRequests(t *Transaction) {
 	for _, pending := range t.Pending {
 		if isRetry := pending.Fetch.GetHold().GetAwaitsConfirmation(); (isRetry || isDeferred(pending)) && s.maySend(t) {
-			s.continueDeadline(t, pending)
+			s.continueDeadline(t, pending.Fetch.Hold.DeadlineDelay)
 			if !isRetry {
 				s.avoidOrphanKey(t, pending)
 			}
@@ -189,21 +189,21 @@ func (s *State) avoidOrphanKey(t *Transaction, pending *enginepb.PendingOperatio
 	}
 }
 
-// suspendDeadline is called when the deadline of t has passed. It reports whether a held request suspends it.
+// suspendDeadline is called when the deadline of t has passed. It reports whether a held request or commit suspends it.
 func (s *State) suspendDeadline(t *Transaction) bool {
 	hold := t.findRestoreHold()
-	if hold == nil {
+	if hold == nil && !t.awaitsConfirmation() {
 		return false
 	}
 	// Scans need a record of each move, so the interval grows with their number.
 	minDelay := int64(1+len(t.DeadlineExtensions)) * time.Second.Microseconds()
-	s.moveDeadline(t, s.AddTimerDistance(max(hold.DeadlineDelay, minDelay)))
+	s.moveDeadline(t, s.AddTimerDistance(max(hold.GetDeadlineDelay(), t.Ending.GetDeadlineDelay(), minDelay)))
 	return true
 }
 
-// continueDeadline gives t the time that it had left when the hold of pending began.
-func (s *State) continueDeadline(t *Transaction, pending *enginepb.PendingOperation) {
-	if deadline := s.AddTimerDistance(pending.Fetch.Hold.DeadlineDelay); t.HasDeadline() && deadline > t.GetDeadline() {
+// continueDeadline gives t the delay that it had left when its hold began.
+func (s *State) continueDeadline(t *Transaction, delay int64) {
+	if deadline := s.AddTimerDistance(delay); t.HasDeadline() && deadline > t.GetDeadline() {
 		s.moveDeadline(t, deadline)
 	}
 }

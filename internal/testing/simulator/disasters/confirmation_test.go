@@ -148,6 +148,17 @@ func TestHeldCommitOutlastsItsDeadline(t *testing.T) {
 	o.requireOutcome("t", committed)
 }
 
+func TestHeldCommitLeavesTheNextStageItsTime(t *testing.T) {
+	o := newOperator(newOrderCluster(t, true).restoreCluster())
+	o.startOrder("t", order{Lock: findName("key", 1), Next: &order{Queue: "queue"}}, time.Minute)
+	o.completeRestore()
+	o.confirmTransactions("t")
+	o.advanceTime(50 * time.Second)
+	o.requireOutcome("t", open)
+	o.advanceTime(2 * time.Minute)
+	o.requireOutcome("t", abortcode.Deadline)
+}
+
 func TestOnlyStartsAfterTheResumptionNeedNoConfirmation(t *testing.T) {
 	o := newOperator(newOrderCluster(t, true).restoreCluster())
 	o.requireOrphanCount(0)

@@ -472,7 +472,7 @@ var bugs = []bug{
 	{"commit-prepares-of-the-cut", "replica/engine/home/confirmation.go", " && !t.awaitsConfirmation() {", " {"},
 	{"follow-up-is-confirmed", "replica/engine/home/abort.go", "s.inheritConfirmation(t, parent)", ""},
 	{"early-confirmation-outlasts-restore", "replica/engine/confirmation.go", "s.restoration.ResetEarlyConfirmations()", ""},
-	{"deadline-aborts-held-commit", "replica/engine/home/abort.go", " && !t.awaitsConfirmation() {", " {"},
+	{"deadline-aborts-held-commit", "replica/engine/home/restore.go", "hold == nil && !t.awaitsConfirmation() {", "hold == nil {"},
 	{"report-unarchived-abort", "replica/leader/proposals/archive_epochs.go", "if isArchiveRemoved {", "if isArchiveRemoved || true {"},
 	{"report-abort-at-release-timeout", "replica/engine/home/commit.go", "if t.AwaitsArchive() {\n\t\treturn", "if false {\n\t\treturn"},
 	{"abort-awaits-the-cut", "replica/archive/archiver.go", "a.tail.GetLastPoint().GetAbortCount()", "a.cut.own.GetAbortCount()"},
