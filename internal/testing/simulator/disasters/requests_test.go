@@ -2,6 +2,7 @@ package disasters
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -156,10 +157,10 @@ func TestRequestOfTheBackupIsRepeatedOnlyIfItIsIdempotent(t *testing.T) {
 		}
 		o := &operator{cluster: c.restoreCluster()}
 		o.requireOrphanCount(0)
-		if err := reconcile.Resume(t.Context(), o); isIdempotent {
-			testkit.RequireNoError(t, err)
-		} else if !strings.Contains(fmt.Sprint(err), "1 requests are in doubt") {
-			t.Fatalf("Resume returns %v, expected a refusal", err)
+		testkit.RequireNoError(t, reconcile.Resume(t.Context(), o))
+		o.advanceTime(time.Minute)
+		if isHeld := slices.ContainsFunc(o.listHeld(), (*reprisev1.UnresolvedRequest).GetIsInDoubt); isHeld == isIdempotent {
+			t.Fatalf("the request is in doubt: %t, and its endpoint is idempotent: %t", isHeld, isIdempotent)
 		}
 		newOperator(o.cluster).completeRestore()
 		o.requirePaidOnce("a")
@@ -249,7 +250,7 @@ func TestReleaseRefusesAContradictoryList(t *testing.T) {
 		"with different replies": {first, {Key: first.Key, Body: first.Body, Reply: second.Reply}},
 		"both belong to":         {first, {Key: second.Key, Reply: second.Reply, AssignTo: first.Key}},
 	} {
-		if _, err := reconcile.Release(t.Context(), o, bankName, list, o.getSourceStopTime()); !strings.Contains(fmt.Sprint(err), expected) {
+		if _, err := reconcile.Release(t.Context(), o, bankName, list); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("the error is %v, expected %q", err, expected)
 		}
 	}
