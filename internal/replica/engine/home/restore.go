@@ -105,10 +105,11 @@ func (s *State) recordAnsweredKeys(t *Transaction) {
 
 // HoldUnrepeatableRequests follows an exact restore, which knows every request that the source may have sent. A leader repeats
 // a claimed one like any lost attempt, so only those to endpoints that are not idempotent need an operator, and those
-// of the transactions that the source has aborted.
+// of the transactions that the source has aborted. So do those of a pending cancellation, which would abort after the lost attempt,
+// although the source may have committed with its reply.
 func (s *State) HoldUnrepeatableRequests() {
 	s.visitPendingFetches(func(t *Transaction, pending *enginepb.PendingOperation) {
-		if pending.Claimed && !pending.Fetch.WasIdempotent {
+		if pending.Claimed && (!pending.Fetch.WasIdempotent || t.Cancellation != nil && !pending.Fetch.IsReadOnly) {
 			s.holdRequest(t, pending)
 			pending.Fetch.Hold.Detail = inDoubtDetail
 		} else if s.restoration.HasSourceAborted(t.Id) && !pending.Fetch.IsReadOnly {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/admin/reconcile"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -175,10 +176,14 @@ func TestOnlyStartsAfterTheResumptionNeedNoConfirmation(t *testing.T) {
 	o.requireUnconfirmed("first", "second")
 
 	// The source of a further lossy restore may have aborted what was confirmed.
-	o.confirmTransactions("later")
+	laterID := "later"
+	for keyspace.GetHome(laterID, groupCount) != keyspace.GetHome("first", groupCount) {
+		laterID += "x" // Only a group with an unconfirmed ID keeps an early confirmation.
+	}
+	o.confirmTransactions(laterID)
 	o.cluster = o.restoreCluster()
-	o.startOrder("later", order{}, 0)
-	o.requireUnconfirmed("early", "first", "later", "second")
+	o.startOrder(laterID, order{}, 0)
+	o.requireUnconfirmed("early", "first", laterID, "second")
 }
 
 func TestFollowUpInheritsTheConfirmationOfItsParent(t *testing.T) {
@@ -211,7 +216,8 @@ func TestChildIsUnconfirmedExactlyIfItsParentHasCommittedInTheCut(t *testing.T) 
 	source.startTransaction(parentID, "order", order{Child: &order{Queue: "q", Job: "a"}}, 0)
 	for source.runRound() {
 		restored := source.createBackup()
-		restored.queueConfirmation(parentID) // It precedes the answers to the prepares of the cut.
+		restored.queueConfirmation(parentID)
+		restored.applyNext(restored.groups[keyspace.GetHome(parentID, groupCount)]) // That precedes the answers to the prepares of the cut.
 		o := newOperator(restored.startAfter(source))
 		o.wakeOrders("q")
 		o.completeRestore()
@@ -250,6 +256,26 @@ func TestUnconfirmedRetryOfAnAttemptInTheCutWaitsForItsConfirmation(t *testing.T
 	o.requireRequestCounts(0, 1)
 	o.confirmTransactions("t")
 	o.requirePaidOnce("a")
+}
+
+// The source has sent the request after the cut, and may have committed with its reply.
+func TestExactRestoreHoldsAClaimedRequestOfAPendingCancellation(t *testing.T) {
+	source := newOrderCluster(t, true)
+	source.startTransaction("t", "order", order{Refund: &order{Job: "refund"}, Job: "a"}, 0)
+	source.runUntilClaimed("t")
+	home := source.groups[keyspace.GetHome("t", groupCount)]
+	home.next.Cancellations = []string{"t"}
+	source.applyNext(home)
+	o := newOperator(source.restoreExactly())
+	testkit.RequireNoError(t, reconcile.Resume(t.Context(), o))
+	o.advanceTime(time.Minute)
+	o.requireOutcome("t", open)
+	o.requireRequestCounts(0, 1)
+	held := o.listHeld()[0]
+	o.resolveRequest(&reprisev1.Resolution{TransactionId: "t", Key: held.Key, Action: "reply", Reply: []byte("1")})
+	o.advanceTime(time.Minute)
+	o.requireOutcome("t", committed)
+	o.requireRequestCounts(0, 0)
 }
 
 func TestRequestInDoubtStopsNoOtherTimer(t *testing.T) {
