@@ -249,13 +249,14 @@ func (w *workspace) finishRestore(source string, recorded *recording, installed 
 
 // resumeRestore repeats the writes that followed the backup, releases both endpoints and starts the timers.
 func (c *scriptCluster) resumeRestore() {
-	run := c.runReprise
+	run, repeated := c.runReprise, c.newCancellationRun(clusterName)
+	c.newLoad(recordedLoadName, "idempotent").repeatStarts(c.recording.LoadCount)
 	if c.recording.FormatVersion < firstSupportedSDK {
 		run = c.runBridge
+	} else {
+		c.confirmAll(repeated.expandNames("@deposit"), repeated.expandNames("@payment"))
 	}
-	c.newLoad(recordedLoadName, "idempotent").repeatStarts(c.recording.LoadCount)
-	c.newCancellationRun(clusterName).startPayment()
-	c.confirmAll()
+	repeated.startPayment()
 	// The request of a transaction that was cancelled before the cut is an orphan.
 	cancelled, err := c.client.Lookup(c.ctx, c.newCancellationRun(backupName).expandNames("@payment"))
 	c.requireNoError(err)
@@ -283,9 +284,8 @@ func (c *scriptCluster) resumeRestore() {
 	run("restore", "resume", c.getAddressFlag())
 }
 
-// confirmAll confirms the open transactions. The recording has no abort that a client has replaced.
-func (c *scriptCluster) confirmAll() {
-	var ids []string
+// confirmAll confirms the open transactions and ids. The stored data has no abort that a client has replaced.
+func (c *runningCluster) confirmAll(ids ...string) {
 	for id, err := range c.client.ListUnconfirmedTransactions(c.ctx) {
 		c.requireNoError(err)
 		ids = append(ids, id)
