@@ -246,6 +246,7 @@ func (r *Replica) createComponents(env environment, record *archiveRecord) {
 	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, r.clock.GetPresentTime, func(address []byte) int {
 		return r.shardMap.getPresentMap().GetOwner(address)
 	})
+	r.readCoordinator.Counters = config.Statistics.getReadCounters()
 	r.readCoordinator.IsCutOff = func() bool { return !r.IsLeading() && r.statuses.isCutOff() }
 	r.createReplayer()
 }

@@ -84,7 +84,7 @@ func (r *Replica) startLeading(term uint64) {
 		State: r.machine.state, Data: r.machine.data, History: r.history, Clock: r.clock, Peers: r.peers,
 		Tasks: r.newTaskQueue(), ReadIndex: r.consensus.ReadIndex, GetCommitIndex: r.consensus.GetCommitIndex, DescribeGroup: r.describeGroup,
 		ListUnusedDeployments: config.ListUnusedDeployments, EnsureDeployment: r.Deployments.ensureDeployment,
-		IsArchived: r.archive.isArchived,
+		IsArchived: r.archive.isArchived, ReadCounters: config.Statistics.getReadCounters(),
 	})
 	// The Leader needs the agreed configuration before it proposes its first entry.
 	r.configuration.updateConfiguration()

@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/phases"
+	"github.com/gendry-freight/reprise/internal/replica/read"
 )
 
 // Programs choose their own abort codes. The first maxProgramCodeCount are counted separately, and further ones, like
@@ -38,6 +39,8 @@ type Counts struct {
 	TermChangeCount uint64
 	// MismatchCount counts this node's replays that differed from the log.
 	MismatchCount uint64
+	// ReadEventCounts is indexed by read.Event.
+	ReadEventCounts [read.EventCount]uint64
 }
 
 // Statistics counts what the replicas of one process have done. It is safe for concurrent use. A stage takes
@@ -52,6 +55,7 @@ type Statistics struct {
 
 	// Phases has a mutex of its own.
 	Phases phases.Recorder
+	reads  read.Counters
 }
 
 // NewStatistics returns Statistics whose counts are zero.
@@ -71,11 +75,20 @@ func (s *Statistics) GetCounts() Counts {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	counts := s.counts
+	counts.ReadEventCounts = s.reads.GetCounts()
 	counts.AbortCounts, counts.WriteErrorCounts = map[string]uint64{}, maps.Clone(counts.WriteErrorCounts)
 	for code, count := range s.abortCounts {
 		counts.AbortCounts[code] = *count
 	}
 	return counts
+}
+
+// getReadCounters returns nil if s is nil.
+func (s *Statistics) getReadCounters() *read.Counters {
+	if s == nil {
+		return nil
+	}
+	return &s.reads
 }
 
 // recordTerm is called for each applied entry that has a payload. It has no effect if s is nil.

@@ -114,6 +114,8 @@
 //   - reprise_commit_index, reprise_applied_index, reprise_snapshot_index: | Log positions.
 //   - reprise_loop_stall_seconds: | For how long the state stage has left a probe unanswered, or 0.
 //   - reprise_replay_dissents_total: | Replays that differed from the log, including those of a restart.
+//   - reprise_read_events_total: event; Snapshot reads that the node has coordinated, the sessions that it has served as a
+//     leader, and what has made them wait longer than one pass; see read.Event.
 //   - reprise_worker_restarts_total: | Worker processes that failed to start, crashed or were killed.
 //   - reprise_replica_restarts_total: | Restarts of the replica within the process, after a disk fault or a replaced
 //     entry, or for a rebuild.

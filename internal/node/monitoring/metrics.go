@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/monitoring/activity"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/read"
 )
 
 // CertificateAlarmKind is the kind of the alarm that a node, not its replica, raises before its certificate expires.
@@ -110,6 +111,10 @@ func (w metricWriter) writeCounts(counts replica.Counts) {
 			w.writeCounter("reprise_write_errors_total", "Writes that this node, as leader, answered with an error.",
 				counts.WriteErrorCounts[request.Code(code)], "code", programtext.FormatEnum(code))
 		}
+	}
+	for event, count := range counts.ReadEventCounts {
+		w.writeCounter("reprise_read_events_total", "Snapshot reads, their sessions in leaders, and the causes of further waits.",
+			count, "event", read.Event(event).String())
 	}
 	w.writeCounter("reprise_term_changes_total", "New terms in which this node applied an entry.", counts.TermChangeCount)
 	w.writeCounter("reprise_replay_dissents_total", "Replays on this node that differed from the log.", counts.MismatchCount)

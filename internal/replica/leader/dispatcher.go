@@ -20,6 +20,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/leader/streams"
 	"github.com/gendry-freight/reprise/internal/replica/leader/term"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
+	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
@@ -49,6 +50,7 @@ type initialState struct {
 	refusals                     *atomic.Pointer[admission.Refusals]
 	status                       GroupStatus
 	clock                        *groupclock.Clock
+	fastestClock                 *read.FastestClock
 	peers                        *peers.Directory
 }
 
@@ -66,6 +68,7 @@ type dispatcher struct {
 	// The state stage updates these. The components share state and clock.
 	state         *stateview.Summary
 	clock         *groupclock.Clock
+	fastestClock  *read.FastestClock
 	status        GroupStatus
 	storeBacklog  int
 	acceptsWrites bool
@@ -112,7 +115,8 @@ func newDispatcher(c DispatcherConfig, stage platform.Stage, initial initialStat
 	d := &dispatcher{
 		self: c.Self, termNumber: c.Term, stage: stage, link: initial.link, confirmOutputs: initial.confirmOutputs, peers: initial.peers,
 		log: c.Log, state: new(initial.summary), clock: initial.clock, status: initial.status, setReport: initial.setReport,
-		term: term.New(stage), scheduler: scheduler.New(stage.Now(), c.Settings.MaxBacklog),
+		fastestClock: initial.fastestClock,
+		term:         term.New(stage), scheduler: scheduler.New(stage.Now(), c.Settings.MaxBacklog),
 		proposals: proposals.NewQueue(stage, time.Duration(c.Settings.BatchInterval)),
 	}
 	d.proposals.Phases = c.Phases
@@ -204,7 +208,7 @@ func (d *dispatcher) createExecutionComponents(c DispatcherConfig, archive *fetc
 	d.chunks = streams.NewInbox(d.proposals, d.scheduler, d.steps.PredictAnswers)
 	d.streams = streams.New(streams.Config{
 		Loop: d.stage, State: d.state, Link: d.link, Peers: d.peers, Outputs: d.outputs,
-		Chunks: d.chunks, GetCapacity: d.gate.GetCapacity,
+		Chunks: d.chunks, GetCapacity: d.gate.GetCapacity, GetTime: d.clock.GetTime,
 	})
 }
 
@@ -332,6 +336,7 @@ func (d *dispatcher) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 		// The entry that gets the frame's chunks or acknowledgment must cut for the frame's epoch; see proposals.BackupManager.
 		d.backups.ObserveEpoch(frame.BackupEpoch)
 		d.archiveEpochs.ObserveEpoch(frame.ArchiveEpoch)
+		d.fastestClock.ObserveTime(frame.EntryTime, d.stage.Now())
 		leaderChanged := d.peers.LearnLeader(from, frame)
 		d.streams.ReceiveFrame(from, frame, leaderChanged)
 		// A request follows the chunks, which may move the range of its valid IDs.

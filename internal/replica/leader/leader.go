@@ -64,6 +64,8 @@ type Config struct {
 	EnsureDeployment func(digest []byte, sourceGroup int) bool
 	// IsArchived reports whether the group has no archive, or the archive has its log beyond logTime.
 	IsArchived func(logTime int64) bool
+	// ReadCounters may be nil.
+	ReadCounters *read.Counters
 }
 
 // DispatcherConfig holds the dependencies that are constant, or confined to the scheduling stage.
@@ -112,6 +114,8 @@ type Leader struct {
 	reads     *read.Server
 	migrator  *migration.Migrator
 	deadlocks *deadlock.Detector
+	// fastestClock gets its samples from the dispatcher.
+	fastestClock read.FastestClock
 
 	// report is the latest that the dispatcher has published.
 	report                               Report
@@ -130,6 +134,7 @@ func New(c Config) *Leader {
 	l.reads = read.NewServer(read.ServerConfig{
 		Self: c.Self, Loop: c.Stage, State: c.State, Data: c.Data, Peers: c.Peers, GetTime: c.Clock.GetPresentTime,
 		ReadIndex: c.ReadIndex, GetCommitIndex: c.GetCommitIndex, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
+		Counters: c.ReadCounters, FastestClock: &l.fastestClock,
 	})
 	l.migrator = migration.New(migration.Config{
 		Group: c.Self.Group, State: c.State, Tasks: c.Tasks, ProposeMigration: l.proposeMigration, After: c.Stage.After,
@@ -161,7 +166,7 @@ func (l *Leader) startScheduler() {
 		firstSlice: l.copier.CopyBacklog(0, firstSliceLength), refusals: &c.Scheduling.refusals,
 		startChecks: c.State.ListStartChecks(), scheduledStarts: c.State.ListScheduledStarts(),
 		status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
-		clock: c.Clock.Clone(c.Scheduling.stage), peers: c.Peers.Clone(c.Scheduling.stage),
+		clock: c.Clock.Clone(c.Scheduling.stage), peers: c.Peers.Clone(c.Scheduling.stage), fastestClock: &l.fastestClock,
 		setReport: func(report Report) { l.report = report },
 	}
 	initial.historySequence, _ = c.State.GetHistoryPosition()

@@ -28,6 +28,7 @@ func (s *Server) answerQuery(from platform.NodeID, query *peerpb.CommitQuery) {
 			content := state.GetChunk(from.Group, sequence)
 			byteCount += len(content)
 			if byteCount > maxAnswerBytes {
+				s.config.Counters.countEvent(AnswerTruncated)
 				break
 			}
 			answer.Chunks = append(answer.Chunks, bytes.Clone(content))

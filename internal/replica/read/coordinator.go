@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	readResendInterval = 500 * time.Millisecond
 	minReadRetryDelay  = 2 * time.Millisecond
 	maxReadRetryDelay  = 100 * time.Millisecond
+	// assumedSampleDelay is the part of a difference to the leaders' time that a coordinator attributes to the network.
+	assumedSampleDelay = 2 * time.Millisecond
 )
 
 // ErrNoLeader has the text of the ReadReply.Failure with which a replica that does not lead refuses a request. The
@@ -50,7 +53,11 @@ type Coordinator struct {
 	// IsCutOff, unless nil, reports whether the node hears from no majority of its group. A read then fails instead of
 	// waiting for a silent leader, so that the client tries another node.
 	IsCutOff func() bool
-	attempts map[uint64]*pendingRead
+	// Counters may be nil.
+	Counters *Counters
+	// fastestClock gets its samples from replies.
+	fastestClock FastestClock
+	attempts     map[uint64]*pendingRead
 	// initialBudget serves the first attempt of a read until readResendInterval, and delayedBudget all the rest. So the
 	// reads that wait for an unavailable group leave memory for the others.
 	initialBudget, delayedBudget memoryBudget
@@ -111,6 +118,7 @@ func NewCoordinator(loop platform.Loop, peers Peers, getTime func() int64, getOw
 
 // Read returns one snapshot of addresses in any groups.
 func (c *Coordinator) Read(addresses [][]byte, done func(*Snapshot, *request.Error)) {
+	c.Counters.countEvent(ReadStarted)
 	pending := &pendingRead{addresses: addresses, done: done, startTime: c.loop.Now()}
 	c.assignParts(pending)
 	if len(pending.parts) == 0 {
@@ -149,11 +157,21 @@ func (c *Coordinator) startAttempt(pending *pendingRead) {
 	id := c.loop.Random().Uint64()
 	pending.id, pending.isRepeated, pending.timestamp = id, false, 0
 	if len(pending.parts) > 1 {
-		pending.timestamp = c.getTime() + timestampLead.Microseconds()
+		pending.timestamp = c.estimateFastestTime() + timestampLead.Microseconds()
 	}
 	c.attempts[id] = pending
 	c.superviseAttempt(id, readAttemptTimeout)
 	c.sendRequests(pending)
+}
+
+// estimateFastestTime prefers the leaders' time to a faster clock of this node, with which the read would raise the logged clocks
+// above the timestamps of all other coordinators.
+func (c *Coordinator) estimateFastestTime() int64 {
+	estimate := c.fastestClock.estimateTime(c.loop.Now())
+	if estimate == math.MinInt64 {
+		return c.getTime()
+	}
+	return min(max(c.getTime(), estimate), estimate+assumedSampleDelay.Microseconds())
 }
 
 // superviseAttempt repeats the unanswered requests of an attempt, and fails it after remainingTime. A leader
@@ -238,6 +256,7 @@ func (c *Coordinator) retryRead(pending *pendingRead, group int, failure string)
 		reportFailure()
 		return
 	}
+	c.Counters.countEvent(ReadRestarted)
 	c.loop.After(min(max(elapsed, minReadRetryDelay), maxReadRetryDelay), func() {
 		c.assignParts(pending)
 		c.startWithinBudget(pending, &c.delayedBudget, reportFailure)
@@ -246,6 +265,7 @@ func (c *Coordinator) retryRead(pending *pendingRead, group int, failure string)
 
 // ReceiveReply handles a reply from a node of group.
 func (c *Coordinator) ReceiveReply(group int, reply *peerpb.ReadReply) {
+	c.fastestClock.ObserveTime(reply.FastestTime, c.loop.Now())
 	pending := c.attempts[reply.Id]
 	if pending == nil {
 		return
@@ -285,6 +305,7 @@ func (c *Coordinator) finishOrRepeatRead(pending *pendingRead) {
 		}
 	}
 	if pending.isRepeated {
+		c.Counters.countEvent(ReadRepeated)
 		c.sendRequests(pending)
 		return
 	}

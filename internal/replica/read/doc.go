@@ -20,8 +20,9 @@
 //
 // A clock that is ahead, or a slow message, can put a commit that precedes the read above T. The session then repeats steps 3 to 5
 // at the timestamp of that commit, from the same sample. If the owners reply with different timestamps, the Coordinator makes
-// the others repeat them at the highest one. A wrong clock thus costs only time. An owner accepts no time from a Coordinator that is
-// more than maxCoordinatorLead ahead of its own.
+// the others repeat them at the highest one. A wrong clock thus costs only time. To avoid that cost, the present time is that of the fastest leader,
+// which a Server learns from the streams and a Coordinator from replies; see FastestClock. An owner accepts no time from a Coordinator
+// that is more than maxCoordinatorLead ahead of its own estimate. Event lists the causes of further passes.
 //
 // A timeout, or a change of an owner's leader, restarts the read under a new ID. A query is repeated until its home answers, or the
 // owner has applied all commits of that home on the addresses. An export is a session over all addresses with one prefix, whose caller

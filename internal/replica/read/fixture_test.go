@@ -166,6 +166,7 @@ func (p fakePeers) Send(to platform.NodeID, frame *peerpb.Frame) {
 	}
 	f.loop.After(messageDelay, func() {
 		for _, reply := range frame.ReadReplies {
+			reply.FastestTime = 0 // The time of the fixture does not advance with its loop.
 			f.coordinator.ReceiveReply(p.group, reply)
 		}
 		g := &f.groups[to.Group]
@@ -225,7 +226,7 @@ func (f *fixture) newServerConfig(group int) ServerConfig {
 	g := &f.groups[group]
 	return ServerConfig{
 		Self: platform.NodeID{Group: group}, Loop: f.loop, State: g, Data: g.data, Peers: fakePeers{f, group},
-		GetTime: f.getTime, GetCommitIndex: func() uint64 { return g.commitIndex },
+		GetTime: f.getTime, FastestClock: &FastestClock{}, GetCommitIndex: func() uint64 { return g.commitIndex },
 		AwaitConfirmation: func(done func(bool)) { done(true) },
 		ReadIndex: func(done func(error)) {
 			g.readIndexCount++

@@ -29,8 +29,10 @@ const (
 	// timestampLead exceeds the time that a read usually takes to reach the homes. The commits that they decide meanwhile
 	// would otherwise cost a second pass.
 	timestampLead = 4 * time.Millisecond
-	// maxCoordinatorLead bounds how far the clock of a coordinator raises that of an owner beyond the owner's own time.
+	// maxCoordinatorLead bounds how far a coordinator raises the clock of an owner beyond the fastest time that the owner knows.
 	maxCoordinatorLead = 10 * time.Millisecond
+	// maxLeaderLead bounds how far that time is ahead of the owner's own.
+	maxLeaderLead = 500 * time.Millisecond
 
 	leaderChangeFailure  = "the leader has changed"
 	sessionExpiryFailure = "the read session has expired"
@@ -67,6 +69,10 @@ type ServerConfig struct {
 	Peers Peers
 	// GetTime returns the present time, in microseconds since the Unix epoch. Two wrong clocks in the group must not change it.
 	GetTime func() int64
+	// FastestClock has samples of the other leaders' own times. An estimate as a sample would outlive the clock that it is from.
+	FastestClock *FastestClock
+	// Counters may be nil.
+	Counters *Counters
 	// GetCommitIndex returns the index of the last entry that this node knows to be committed.
 	GetCommitIndex func() uint64
 	// ReadIndex calls done once everything committed before the call is applied.
@@ -116,10 +122,17 @@ func NewServer(config ServerConfig) *Server {
 
 // getPresentTimestamp returns the timestamp for a read that begins now.
 func (s *Server) getPresentTimestamp() int64 {
-	return s.config.GetTime() + timestampLead.Microseconds()
+	return s.estimateFastestTime() + timestampLead.Microseconds()
+}
+
+// estimateFastestTime returns the present time of the fastest leader, including this one.
+func (s *Server) estimateFastestTime() int64 {
+	ownTime := s.config.GetTime()
+	return min(max(ownTime, s.config.FastestClock.estimateTime(s.config.Loop.Now())), ownTime+maxLeaderLead.Microseconds())
 }
 
 func (s *Server) sendReply(to platform.NodeID, reply *peerpb.ReadReply) {
+	reply.FastestTime = s.estimateFastestTime()
 	s.config.Peers.Send(to, &peerpb.Frame{ReadReplies: []*peerpb.ReadReply{reply}})
 }
 
@@ -162,7 +175,7 @@ func (s *Server) receiveRequest(from platform.NodeID, request *peerpb.ReadReques
 	case isOpening && session == nil:
 		s.openSession(&readSession{
 			id: request.Id, coordinator: from, addresses: request.Addresses, closesAtReply: request.IsOnlyGroup,
-			timestamp: min(request.Timestamp, s.config.GetTime()+maxCoordinatorLead.Microseconds()),
+			timestamp: min(request.Timestamp, s.estimateFastestTime()+maxCoordinatorLead.Microseconds()),
 		})
 	case isOpening:
 		s.requestReply(session, 0)
@@ -189,6 +202,7 @@ func (s *Server) isFull(addressCount int) bool {
 }
 
 func (s *Server) openSession(session *readSession) {
+	s.config.Counters.countEvent(SessionOpened)
 	session.openTime, session.awaitedCount = s.config.Loop.Now(), 1
 	s.sessions[session.id] = session
 	s.byAge.Push(session)

@@ -75,6 +75,7 @@ func (s *Server) beginFirstPass(session *readSession) {
 
 // beginLaterPass needs no proof of leadership, because the first pass has found a timestamp above all earlier commits.
 func (s *Server) beginLaterPass(session *readSession) {
+	s.config.Counters.countEvent(PassRepeated)
 	session.timestamp, session.hasReachedTimestamp, session.view, session.blocker = session.minTimestamp, false, nil, nil
 	s.removeWaits(session, func(wait *homeWait) bool {
 		wait.clearCount = 0
@@ -236,6 +237,7 @@ func (s *Server) replaceView(session *readSession) {
 	}
 	index := slices.IndexFunc(session.waits, isBlocking)
 	if index < 0 {
+		s.config.Counters.countEvent(ViewReplaced)
 		s.takeView(session)
 		return
 	}

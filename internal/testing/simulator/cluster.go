@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -28,8 +29,10 @@ const (
 
 // Options describes a cluster. The zero value is one group with the default settings.
 type Options struct {
-	Seed       uint64
-	GroupCount int
+	// CollectsStatistics enables Cluster.GetStatistics.
+	CollectsStatistics bool
+	Seed               uint64
+	GroupCount         int
 	// AddedGroupCount further groups run from the start, and wait for a resize that adds them.
 	AddedGroupCount int
 	Settings        topology.Settings
@@ -77,6 +80,8 @@ type Hooks struct {
 
 // Cluster is a simulated cluster with its clients. A failed check panics, which Run turns into its result.
 type Cluster struct {
+	statistics *replica.Statistics
+
 	// settledTime is zero until all replicas have recovered from the last fault.
 	settledTime time.Duration
 	// skippedTime is the sum of the arguments of SkipTime.

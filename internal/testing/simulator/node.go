@@ -88,7 +88,7 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 		SegmentBytes:     c.options.SegmentBytes,
 		DataCacheBytes:   n.getDataCacheBytes(),
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
-		AddressHashBits: c.options.AddressHashBits, MemoryBytes: c.options.MemoryBytes,
+		AddressHashBits: c.options.AddressHashBits, MemoryBytes: c.options.MemoryBytes, Statistics: c.GetStatistics(),
 	})
 	if err != nil {
 		c.logEvent("replica does not open", "node", n.ID, "error", err)
@@ -96,6 +96,14 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 		return nil, err
 	}
 	return hostedReplica{opened, n}, nil
+}
+
+// GetStatistics returns the counts that all nodes share, or nil without Options.CollectsStatistics.
+func (c *Cluster) GetStatistics() *replica.Statistics {
+	if c.statistics == nil && c.options.CollectsStatistics {
+		c.statistics = replica.NewStatistics()
+	}
+	return c.statistics
 }
 
 // hostedReplica implements simulation.Process.

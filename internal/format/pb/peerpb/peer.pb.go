@@ -73,7 +73,9 @@ type Frame struct {
 	// The answer if it has not: the transmission of that frame.
 	IncompleteTransmission uint64 `protobuf:"varint,52,opt,name=incomplete_transmission,json=incompleteTransmission,proto3" json:"incomplete_transmission,omitempty"`
 	// Accompanies acknowledged_sequence: for how many microseconds the oldest chunk has waited for the sender's log.
-	QueueDelay      *uint64          `protobuf:"varint,90,opt,name=queue_delay,json=queueDelay,proto3,oneof" json:"queue_delay,omitempty"`
+	QueueDelay *uint64 `protobuf:"varint,90,opt,name=queue_delay,json=queueDelay,proto3,oneof" json:"queue_delay,omitempty"`
+	// Accompanies acknowledged_sequence: the time that the sender would give an entry; see read.FastestClock.
+	EntryTime       int64            `protobuf:"varint,152,opt,name=entry_time,json=entryTime,proto3" json:"entry_time,omitempty"`
 	Capacity        *Capacity        `protobuf:"bytes,94,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	CapacityQueries []*CapacityQuery `protobuf:"bytes,92,rep,name=capacity_queries,json=capacityQueries,proto3" json:"capacity_queries,omitempty"`
 	CapacityReplies []*CapacityReply `protobuf:"bytes,93,rep,name=capacity_replies,json=capacityReplies,proto3" json:"capacity_replies,omitempty"`
@@ -303,6 +305,13 @@ func (x *Frame) GetIncompleteTransmission() uint64 {
 func (x *Frame) GetQueueDelay() uint64 {
 	if x != nil && x.QueueDelay != nil {
 		return *x.QueueDelay
+	}
+	return 0
+}
+
+func (x *Frame) GetEntryTime() int64 {
+	if x != nil {
+		return x.EntryTime
 	}
 	return 0
 }
@@ -1383,7 +1392,9 @@ type ReadReply struct {
 	Values  [][]byte `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
 	Failure string   `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The failure is the client's fault, so a retry is pointless.
-	IsFinal       bool `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	IsFinal bool `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// The present time of the fastest leader that the sender knows. The coordinator's later reads begin from it.
+	FastestTime   int64 `protobuf:"varint,7,opt,name=fastest_time,json=fastestTime,proto3" json:"fastest_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1451,6 +1462,13 @@ func (x *ReadReply) GetIsFinal() bool {
 		return x.IsFinal
 	}
 	return false
+}
+
+func (x *ReadReply) GetFastestTime() int64 {
+	if x != nil {
+		return x.FastestTime
+	}
+	return 0
 }
 
 // CommitQuery asks a home for its commits at or below timestamp on the keys of the sender's group.
@@ -1892,7 +1910,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1ereprise/engine/v1/intent.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/capacity.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\xf7\x11\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a reprise/archive/v1/archive.proto\x1a%reprise/engine/v1/configuration.proto\x1a\x1ereprise/engine/v1/intent.proto\x1a\x1breprise/engine/v1/log.proto\x1a\x1ereprise/peer/v1/capacity.proto\x1a\x1ereprise/peer/v1/deadlock.proto\"\x97\x12\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -1924,7 +1942,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\rsent_sequence\x183 \x01(\x04R\fsentSequence\x127\n" +
 	"\x17incomplete_transmission\x184 \x01(\x04R\x16incompleteTransmission\x12$\n" +
 	"\vqueue_delay\x18Z \x01(\x04H\x03R\n" +
-	"queueDelay\x88\x01\x01\x125\n" +
+	"queueDelay\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"entry_time\x18\x98\x01 \x01(\x03R\tentryTime\x125\n" +
 	"\bcapacity\x18^ \x01(\v2\x19.reprise.peer.v1.CapacityR\bcapacity\x12I\n" +
 	"\x10capacity_queries\x18\\ \x03(\v2\x1e.reprise.peer.v1.CapacityQueryR\x0fcapacityQueries\x12I\n" +
 	"\x10capacity_replies\x18] \x03(\v2\x1e.reprise.peer.v1.CapacityReplyR\x0fcapacityReplies\x12I\n" +
@@ -2039,13 +2059,14 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\fR\taddresses\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12\"\n" +
-	"\ris_only_group\x18\x04 \x01(\bR\visOnlyGroup\"\x86\x01\n" +
+	"\ris_only_group\x18\x04 \x01(\bR\visOnlyGroup\"\xa9\x01\n" +
 	"\tReadReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
-	"\bis_final\x18\x05 \x01(\bR\aisFinal\"h\n" +
+	"\bis_final\x18\x05 \x01(\bR\aisFinal\x12!\n" +
+	"\ffastest_time\x18\a \x01(\x03R\vfastestTime\"h\n" +
 	"\vCommitQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12+\n" +

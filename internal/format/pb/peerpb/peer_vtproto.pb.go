@@ -53,6 +53,13 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EntryTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryTime))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.CommitAnswers) > 0 {
 		for iNdEx := len(m.CommitAnswers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.CommitAnswers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1463,6 +1470,11 @@ func (m *ReadReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FastestTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FastestTime))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsFinal {
 		i--
 		if m.IsFinal {
@@ -2076,6 +2088,9 @@ func (m *Frame) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.EntryTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EntryTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2464,6 +2479,9 @@ func (m *ReadReply) SizeVT() (n int) {
 	}
 	if m.IsFinal {
 		n += 2
+	}
+	if m.FastestTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FastestTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3785,6 +3803,25 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 152:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryTime", wireType)
+			}
+			m.EntryTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6257,6 +6294,25 @@ func (m *ReadReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFinal = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FastestTime", wireType)
+			}
+			m.FastestTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FastestTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8349,6 +8405,25 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 152:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryTime", wireType)
+			}
+			m.EntryTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10830,6 +10905,25 @@ func (m *ReadReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFinal = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FastestTime", wireType)
+			}
+			m.FastestTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FastestTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

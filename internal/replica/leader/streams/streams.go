@@ -31,6 +31,8 @@ type Config struct {
 	Chunks  *Inbox
 	// GetCapacity returns peerpb.Frame.Capacity.
 	GetCapacity func() *peerpb.Capacity
+	// GetTime returns peerpb.Frame.EntryTime.
+	GetTime func() int64
 }
 
 // Manager holds the streams to and from all other groups.
@@ -178,12 +180,13 @@ func (m *Manager) FlushStreams() {
 	}
 }
 
-// SendFrame adds the acknowledgment, the backup epoch and the load to frame, and sends it if the leader of group is known.
+// SendFrame adds the acknowledgment, the backup epoch, the load and the time to frame, and sends it if the leader of group is known.
 func (m *Manager) SendFrame(group int, frame *peerpb.Frame) (isSent bool) {
 	s, lastHandled := m.streams[group], m.streams[group].confirmed.LastHandled
 	s.lastReported, s.reportTime = lastHandled, m.Loop.Now()
 	frame.AcknowledgedSequence, frame.BackupEpoch, frame.Transmission = lastHandled, m.State.BackupEpoch, s.transmission
 	frame.Capacity, frame.QueueDelay = m.GetCapacity(), new(uint64(m.Chunks.getQueueDelay(group, s.reportTime).Microseconds()))
+	frame.EntryTime = m.GetTime()
 	return m.Peers.SendToScheduler(group, frame)
 }
 

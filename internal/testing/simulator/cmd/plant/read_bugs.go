@@ -38,7 +38,7 @@ func init() {
 			scriptedTest{"replica/read", "TestReadNeedsNoAnswerOfAHomeWhoseCommitHasArrived"}},
 		{bug{"read-drops-unapplied-answer", session, "state.GetLastHandled(wait.home) >= wait.answer.lastSequence && ", ""},
 			scriptedTest{"replica/read", "TestWaitingSessionKeepsAnAnswerUntilItsChunksAreApplied"}},
-		{bug{"read-trusts-coordinator-clock", server, "min(request.Timestamp, s.config.GetTime()+maxCoordinatorLead.Microseconds())", "request.Timestamp"},
+		{bug{"read-trusts-coordinator-clock", server, "min(request.Timestamp, s.estimateFastestTime()+maxCoordinatorLead.Microseconds())", "request.Timestamp"},
 			scriptedTest{schedules, "TestFastClockOfCoordinatorRaisesNoLoggedClock"}},
 		{bug{"read-passes-deferred-chunk", session, "w.position.isDeferred || ", ""},
 			scriptedTest{"replica/read", "TestReadWaitsForACommitThatTheOwnerHasDeferred"}},
