@@ -16,6 +16,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [The times of a transaction's choices](times-of-choices.md)
 - [A model of intents and of reads in one pass](model-of-intents.md)
 - [Reads in one pass](reads-in-one-pass.md)
+- [Reads and clock skew](reads-and-clock-skew.md)
 - [Checking intents and one-pass reads on real processes](counter-check.md)
 - [The leader's own hash in its entry: refuted](leader-hash.md)
 - [Where the time goes with intents](time-with-intents.md)

@@ -197,7 +197,9 @@ func TestPrivateCaseDoesNotReorderMessages(t *testing.T) {
 	})
 }
 
-func TestReservationWaitsForAnUndecidedHolder(t *testing.T) {
+// This cluster enables no intents, so a holder in another group prepares before its verdict. The owner does not wait for one that
+// will commit under an intent instead; see the documentation of reprise.Counter.
+func TestReservationWaitsForAnUndecidedLocalOrPreparedHolder(t *testing.T) {
 	runForEachGroup(t, func(c placementCluster, holderHome int) {
 		key := c.findKey("key", 0)
 		c.runBody(0, func(tx *reprise.Tx) error { return orderFunds.Add(tx, key, 100) })
