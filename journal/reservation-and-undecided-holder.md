@@ -11,7 +11,7 @@ another group, it waited and succeeded.
 
 **Cost.** One hash, insertion and deletion per counter of a transaction in its home group.
 
-**Tests.** `TestReservationWaitsForAnUndecidedHolder`. `TestNoCommitWithoutDecisionAndDeadlineReleasesFunds` has its original
+**Tests.** `TestReservationWaitsForAnUndecidedLocalOrPreparedHolder`. `TestNoCommitWithoutDecisionAndDeadlineReleasesFunds` has its original
 expectation again.
 
 **Failed attempt.** Marks by the ordinary address hash needed special handling of collisions, in which random steps found a livelock
