@@ -40,6 +40,21 @@ func (c *Client) UndoSourceAborts(ctx context.Context, ids ...string) (Confirmat
 	return c.confirmTransactions(ctx, ids, true)
 }
 
+// ReportSourceAborts names transactions that clients have seen abort in the source of a lossy restore. They neither send nor commit, even if
+// they start later or inherit a confirmation, and are terminated once the timers run. Call it before you confirm their parents.
+// It is for administrators. Repeating the call is safe.
+func (c *Client) ReportSourceAborts(ctx context.Context, ids ...string) error {
+	if err := validation.CheckIDs(ids); err != nil {
+		return newError(err, nil)
+	}
+	for batch := range slices.Chunk(ids, confirmation.MaxIDCount) {
+		if err := (restoredCluster{c}).UpdateGroups(ctx, &reprisev1.UpdateRestoreRequest{AbortedIds: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *Client) confirmTransactions(ctx context.Context, ids []string, undoesAborts bool) (result ConfirmationResult, _ error) {
 	if err := validation.CheckIDs(ids); err != nil {
 		return result, newError(err, nil)

@@ -20,9 +20,14 @@ A transaction that the source may have run neither sends nor commits until its I
 | Where does a request wait after the release? | As an ordinary hold, it would need a second `release`, and would keep a `Cancel` pending. | As the deferred request that cancellations already had. It counts as unsent. |
 | How does a child in the cut inherit? | A link to the parent costs every child bytes, and the rows of format 6 lack it. | The node that serves the call follows the parent's history. A child that starts later inherits in `Apply`, because its parent has committed. |
 | Does a confirmation override an archived abort? | Another client may have seen that abort. | No. `--undo-abort` does, and replaces the quarantine of transactions. |
+| A client has replaced a child that has not started in the cut. | Cancelling it after the parent's confirmation is a race. | `--aborted` adds its ID to the source's aborts in every group. |
 | Which stores can roll back? | All without a witness would make every S3 restore lossy. | Directories. That also covers a mount point that was replaced by an empty directory. |
 
 A parent that has prepared at the cut has reserved its children's IDs, which the restore marks. If it were confirmed and committed at once, those children would stay unconfirmed. So such a parent always prepares again.
+
+A held commit first let its deadline pass without an abort. The next stage then aborted at once, so the hold now suspends the deadline, as that of a request does.
+
+An exact restore had aborted a transaction whose cut has a claim and a pending cancellation, although the source may have committed with the reply. It now holds that request for the operator.
 
 `resume` had refused while a request was in doubt. A held request already suspends the timers of its own transaction, so that check was only deleted.
 

@@ -636,8 +636,10 @@ type UpdateRestoreRequest struct {
 	// Sets HeldEndpoint.is_reconciled of compared_endpoint.
 	ComparedEndpoint string `protobuf:"bytes,7,opt,name=compared_endpoint,json=comparedEndpoint,proto3" json:"compared_endpoint,omitempty"`
 	IsReconciled     bool   `protobuf:"varint,8,opt,name=is_reconciled,json=isReconciled,proto3" json:"is_reconciled,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Clients have seen these transactions abort in the source. They need not have started. The group repeats the aborts.
+	AbortedIds    []string `protobuf:"bytes,9,rep,name=aborted_ids,json=abortedIds,proto3" json:"aborted_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRestoreRequest) Reset() {
@@ -717,6 +719,13 @@ func (x *UpdateRestoreRequest) GetIsReconciled() bool {
 		return x.IsReconciled
 	}
 	return false
+}
+
+func (x *UpdateRestoreRequest) GetAbortedIds() []string {
+	if x != nil {
+		return x.AbortedIds
+	}
+	return nil
 }
 
 type UpdateRestoreResponse struct {
@@ -800,7 +809,7 @@ const file_reprise_v1_restore_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x19.reprise.v1.SourceRequestR\brequests\"U\n" +
 	"\rSourceRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
-	"\tbody_hash\x18\x02 \x01(\x04R\bbodyHash\"\xc3\x02\n" +
+	"\tbody_hash\x18\x02 \x01(\x04R\bbodyHash\"\xe4\x02\n" +
 	"\x14UpdateRestoreRequest\x123\n" +
 	"\aorphans\x18\x01 \x03(\v2\x19.reprise.v1.SourceRequestR\aorphans\x12\x19\n" +
 	"\bheld_ids\x18\x02 \x03(\tR\aheldIds\x12+\n" +
@@ -808,7 +817,9 @@ const file_reprise_v1_restore_proto_rawDesc = "" +
 	"\x13ends_reconciliation\x18\x04 \x01(\bR\x12endsReconciliation\x12%\n" +
 	"\x0eresumes_timers\x18\x05 \x01(\bR\rresumesTimers\x12+\n" +
 	"\x11compared_endpoint\x18\a \x01(\tR\x10comparedEndpoint\x12#\n" +
-	"\ris_reconciled\x18\b \x01(\bR\fisReconciledJ\x04\b\x06\x10\a\"\x17\n" +
+	"\ris_reconciled\x18\b \x01(\bR\fisReconciled\x12\x1f\n" +
+	"\vaborted_ids\x18\t \x03(\tR\n" +
+	"abortedIdsJ\x04\b\x06\x10\a\"\x17\n" +
 	"\x15UpdateRestoreResponse2\xf4\x04\n" +
 	"\x0eRestoreService\x12f\n" +
 	"\x13ConfirmTransactions\x12&.reprise.v1.ConfirmTransactionsRequest\x1a'.reprise.v1.ConfirmTransactionsResponse\x12k\n" +

@@ -38,7 +38,7 @@ func (s *RestoreService) UpdateRestore(update *enginepb.RestoreUpdate, done func
 		done(request.NewError(request.InvalidArgument, "resumes_timers was sent to group %d, expected group 0", s.self.Group))
 	default:
 		s.logger.Info("updating the restore", "released_endpoint", update.ReleasedEndpoint, "resumes_timers", update.ResumesTimers,
-			"orphan_count", len(update.Orphans), "held_id_count", len(update.HeldIds))
+			"orphan_count", len(update.Orphans), "held_id_count", len(update.HeldIds), "aborted_id_count", len(update.AbortedIds))
 		s.leadership.leader.UpdateRestore(update, func(isApplied bool) {
 			if isApplied {
 				done(nil)

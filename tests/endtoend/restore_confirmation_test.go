@@ -72,6 +72,7 @@ func TestLossyRestoreRunsOnlyConfirmedTransactions(t *testing.T) {
 		"internal": {Queue: "internal", Credit: "internal"},
 		"late":     {Queue: "late", Job: "late"},
 		"parent":   {Queue: "parent", Child: &order{Job: "new-child"}},
+		"revised":  {Queue: "revised", Child: &order{Job: "job"}},
 		// Each of these has a descendant that is open in the backup.
 		"grandparent": {Child: &order{Child: &order{Queue: "grandchild", Job: "grandchild"}}},
 		"staged":      {Child: &order{Queue: "of-stage", Job: "of-stage"}, Next: &order{Queue: "staged", Credit: "staged"}},
@@ -94,7 +95,7 @@ func TestLossyRestoreRunsOnlyConfirmedTransactions(t *testing.T) {
 
 	// No client repeats a cancellation, and the messages arrive that were too late in the source.
 	d.restoreBackup(backupDirectory)
-	d.requireUnconfirmed("replaced", "internal", "late", "parent", "grandparent-child-child", "staged", "staged-child", followUpID)
+	d.requireUnconfirmed("replaced", "internal", "late", "parent", "revised", "grandparent-child-child", "staged", "staged-child", followUpID)
 	for _, queue := range []string{"replaced", "internal", "late", "parent", "grandchild", "of-stage", "staged", "refund"} {
 		d.sendToQueue(queue)
 	}
@@ -105,10 +106,19 @@ func TestLossyRestoreRunsOnlyConfirmedTransactions(t *testing.T) {
 	d.requireCommand(true, "Confirmed 5 IDs, for which 5 transactions were waiting.\nNo transaction has 1 of the IDs", "restore", "confirm", "--file", listPath)
 	d.startTransaction("replacement", "order", order{Job: "job"})
 	d.waitForHeldRequests(7)
+	d.requireNoError(os.WriteFile(listPath, []byte("revised-child\n"), 0o600))
+	d.requireCommand(false, "is both confirmed and in --aborted", "restore", "confirm", "revised-child", "--aborted", listPath)
+	d.requireCommand(true, "Recorded 1 aborts.", "restore", "confirm", "revised", "--aborted", listPath)
 	d.requireUnconfirmed("replaced", "internal", "late")
 	processed, _ := d.bank.listPayments()
 	d.requireCommand(true, "booked 1 replies and sent 4 requests.\n2 requests leave once", "restore", "release", "bank", "--processed", writeJSONLines(d.harness, processed...))
 	d.requireCommand(true, "", "restore", "resume")
+	d.sendToQueue("revised")
+	d.requireOutcome("revised", "")
+	d.waitUntil("the child that a client has replaced has aborted", func() bool {
+		found, err := d.client.Lookup(d.ctx, "revised-child")
+		return err == nil && found[0].Status == client.StatusAborted
+	})
 	d.startTransaction("new", "order", order{Job: "new"})
 	for _, id := range []string{"new", "replacement", "parent-child", "grandparent-child-child", "staged", "staged-child", followUpID} {
 		d.requireOutcome(id, "")

@@ -58,7 +58,7 @@ func UpdateRestore(r *replica.Replica, update *reprisev1.UpdateRestoreRequest, d
 // ConvertRestoreUpdate returns the log command for update.
 func ConvertRestoreUpdate(update *reprisev1.UpdateRestoreRequest) *enginepb.RestoreUpdate {
 	command := &enginepb.RestoreUpdate{
-		HeldIds: update.HeldIds, ReleasedEndpoint: update.ReleasedEndpoint,
+		HeldIds: update.HeldIds, AbortedIds: update.AbortedIds, ReleasedEndpoint: update.ReleasedEndpoint,
 		EndsReconciliation: update.EndsReconciliation, ResumesTimers: update.ResumesTimers,
 		ComparedEndpoint: update.ComparedEndpoint, IsReconciled: update.IsReconciled,
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine/core"
 	"github.com/gendry-freight/reprise/internal/replica/engine/exchange"
@@ -138,6 +139,10 @@ func (s *State) applyRestoreUpdate(update *enginepb.RestoreUpdate) {
 		return
 	}
 	s.restoration.UpdateSourceRequests(update)
+	for _, id := range update.AbortedIds {
+		s.restoration.AddSourceAborts([]SourceAbort{{ID: id, ErrorCode: abortcode.Terminated}})
+		s.home.ScheduleSourceAbort(id)
+	}
 	s.restoration.SetReconciled(update.ComparedEndpoint, update.IsReconciled)
 	s.restoration.ReleaseEndpoint(update.ReleasedEndpoint)
 	if update.ResumesTimers {

@@ -221,6 +221,7 @@ type RestoreUpdate struct {
 	ResumesTimers      bool                   `protobuf:"varint,5,opt,name=resumes_timers,json=resumesTimers,proto3" json:"resumes_timers,omitempty"`
 	ComparedEndpoint   string                 `protobuf:"bytes,7,opt,name=compared_endpoint,json=comparedEndpoint,proto3" json:"compared_endpoint,omitempty"`
 	IsReconciled       bool                   `protobuf:"varint,8,opt,name=is_reconciled,json=isReconciled,proto3" json:"is_reconciled,omitempty"`
+	AbortedIds         []string               `protobuf:"bytes,9,rep,name=aborted_ids,json=abortedIds,proto3" json:"aborted_ids,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -302,6 +303,13 @@ func (x *RestoreUpdate) GetIsReconciled() bool {
 		return x.IsReconciled
 	}
 	return false
+}
+
+func (x *RestoreUpdate) GetAbortedIds() []string {
+	if x != nil {
+		return x.AbortedIds
+	}
+	return nil
 }
 
 // SourceRequest is described at reprise.v1.SourceRequest.
@@ -433,7 +441,7 @@ const file_reprise_engine_v1_restore_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
 	"backupTime\x12#\n" +
-	"\ris_reconciled\x18\x03 \x01(\bR\fisReconciled\"\xbd\x02\n" +
+	"\ris_reconciled\x18\x03 \x01(\bR\fisReconciled\"\xde\x02\n" +
 	"\rRestoreUpdate\x12:\n" +
 	"\aorphans\x18\x01 \x03(\v2 .reprise.engine.v1.SourceRequestR\aorphans\x12\x19\n" +
 	"\bheld_ids\x18\x02 \x03(\tR\aheldIds\x12+\n" +
@@ -441,7 +449,9 @@ const file_reprise_engine_v1_restore_proto_rawDesc = "" +
 	"\x13ends_reconciliation\x18\x04 \x01(\bR\x12endsReconciliation\x12%\n" +
 	"\x0eresumes_timers\x18\x05 \x01(\bR\rresumesTimers\x12+\n" +
 	"\x11compared_endpoint\x18\a \x01(\tR\x10comparedEndpoint\x12#\n" +
-	"\ris_reconciled\x18\b \x01(\bR\fisReconciled\"U\n" +
+	"\ris_reconciled\x18\b \x01(\bR\fisReconciled\x12\x1f\n" +
+	"\vaborted_ids\x18\t \x03(\tR\n" +
+	"abortedIds\"U\n" +
 	"\rSourceRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
 	"\tbody_hash\x18\x02 \x01(\x06R\bbodyHash\"X\n" +

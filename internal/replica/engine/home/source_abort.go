@@ -10,18 +10,23 @@ import (
 // each such abort. It does so once the timers run, so that the clients' repeated writes can first take the transaction through the stages
 // that the source has committed, and to the same follow-up. Until then the transaction neither sends a request nor commits a further stage.
 
-// ScheduleSourceAbort is scheduleSourceAbort for the transaction id, if that is open.
+// ScheduleSourceAbort is scheduleSourceAbort for the transaction id, if that is open. It decodes no row.
 func (s *State) ScheduleSourceAbort(id string) {
 	if number, isOpen := s.FindTransactionNumber(id); isOpen {
-		s.transactions.TrimCache()
-		s.scheduleSourceAbort(s.FindTransaction(number))
+		s.insertSourceAbortTimer(id, number)
 	}
 }
 
 // scheduleSourceAbort is called when t opens, and when it reaches a request or a commit.
 func (s *State) scheduleSourceAbort(t *Transaction) {
-	if s.Root.Restoration != nil && s.repeatsSourceAbort(t) {
-		s.timers.Insert(timers.New(s.GetTimerTime()+1, timers.SourceAbort, 0, t.Number))
+	if s.Root.Restoration != nil {
+		s.insertSourceAbortTimer(t.Id, t.Number)
+	}
+}
+
+func (s *State) insertSourceAbortTimer(id string, number uint64) {
+	if abort, _ := s.restoration.FindSourceAbort(id); abort.ErrorCode != "" {
+		s.timers.Insert(timers.New(s.GetTimerTime()+1, timers.SourceAbort, 0, number))
 	}
 }
 

@@ -232,6 +232,26 @@ func TestChildIsUnconfirmedExactlyIfItsParentHasCommittedInTheCut(t *testing.T) 
 	}
 }
 
+func TestReportedAbortStopsAChildOfAConfirmedParent(t *testing.T) {
+	for _, child := range []order{{Job: "a"}, {Lock: findName("key", 1)}, {Queue: "never"}} {
+		for reportIndex := range 4 {
+			source := newOrderCluster(t, true)
+			source.startOrder("t", order{Queue: "q", Child: &child}, 0)
+			o := newOperator(source.restoreCluster())
+			steps := []func(){func() { o.wakeOrders("q") }, func() { o.requireOrphanCount(0) }, o.logResumption, func() { o.confirmTransactions("t") }}
+			for _, runStep := range slices.Insert(steps, reportIndex, func() {
+				testkit.RequireNoError(t, o.UpdateGroups(t.Context(), &reprisev1.UpdateRestoreRequest{AbortedIds: []string{"t-child"}}))
+			}) {
+				runStep()
+			}
+			o.completeRestore()
+			o.requireOutcome("t", committed)
+			o.requireOutcome("t-child", abortcode.Terminated)
+			o.requireRequestCounts(0, 0)
+		}
+	}
+}
+
 // runUntilClaimed returns before the request of id leaves.
 func (c *cluster) runUntilClaimed(id string) {
 	for g := c.groups[keyspace.GetHome(id, groupCount)]; c.runRound(); {
