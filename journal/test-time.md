@@ -1,0 +1,66 @@
+# The time of the tests
+
+**Problem.** CI took 19 minutes on 32 cores, and `make test` over 80 on two. The aims are 8 minutes for `make test` on 32 cores, 35 on two, and 14 for `.ci/run`.
+
+## Where the time went
+
+A model ran each test in its own process on five cores of a busy machine, and took the CPU time of the process with its children.
+
+| Part | CPU time | Elapsed time |
+|---|---|---|
+| Compiling `cmd/reprise` with an empty cache, for each set of build settings | 225 s | 59 s |
+| 281 end-to-end tests, without those of upgrades | 2,234 s | 3,599 s in sum |
+| The unit packages, without the simulator | 631 s, of which the engine had 240 | |
+| `tests/manual`, without the release archives and the installation from git | 201 s | 158 s |
+| `TestShortCheck`, which mostly sleeps | | 209 s |
+| Starting ten nodes | 1.6 s | 1.7 s |
+| A deployment to them | 0.7 to 1.4 s | 0.6 s |
+| Those nodes when idle | 0.3 s per second | |
+| Stopping them | 0.2 s | 0.05 s |
+
+So on 32 cores the time went into waiting. About 70 end-to-end tests lacked `t.Parallel()`, and ran one after the other before the rest began.
+Then `cmd/freight` and `tests/promisecheck` ran one test at a time. On two cores the time went into compiling: four earlier releases, two bridges, two architectures and several sets of build settings.
+
+## Changes
+
+| Change | What it gains by itself |
+|---|---|
+| The release archives, the installation from git and the older releases need the build tag `release`. | `tests/manual` had taken 17 minutes on two cores. A new test follows the tutorial with a checkout, so `make test` still covers it. |
+| Tests and linters build with `-trimpath` and without cgo, like `reprise deploy`, `make dist` and the earlier releases. | One compilation of at least 225 CPU seconds less. `make test-race` still builds with cgo. |
+| `go test` runs without its own `go vet`, which `make lint` includes. | Not measured |
+| `testbuild` keeps executables in Go's build cache, through `go run -exec cp`. | A further build of `reprise` takes 0.3 s, without a link. A directory of our own would need a lock, an invalidation and a cleanup. |
+| 39 end-to-end tests became parallel. | They leave the serial path. |
+| The tests that need idle CPUs run in their own processes, one for every five CPUs. | On 32 cores, `TestShortCheck` bounds that stage, instead of the sum of three packages. |
+| The simulator and the engine run at idle priority beside the clusters. | They leave the first stage, and use the CPU time that the clusters leave. |
+
+The tests that stay serial set an environment variable, or fail if a busy machine causes an election.
+
+## What failed or was rejected
+
+| Option | Result |
+|---|---|
+| Clusters that tests without faults share | Not built. Of the 103 tests below 5 CPU seconds in a sample of 210, most inject a fault, have their own endpoints or settings, or assert on the whole cluster. By reading, about 20 could share, which saves about 50 of 2,234 CPU seconds. A shared cluster of two groups uses that much in three idle minutes. |
+| One cause of the cost of a cluster | The guess was the zeroing of huge pages. In a profile, page faults had 7%, context switches 12%, and no other function more than 6%. |
+| One file of each test program for all tests | Two tests overwrite their executable, and three then failed. Each test now gets a copy. |
+| `GOGC=400` for the simulator | 13.9 and 15.5 CPU seconds for a sample, against 14.3 and 14.4. |
+| The open-loop tests beside the unit tests or the parallel clusters | Not tried in a full run. With saturated CPUs, their backlog grows without bound. |
+
+## Tests that had failed under load
+
+@TRACES@
+
+## Duplicates without an original
+
+`TestUpgradeCheck` reported such duplicates twice beside saturating load. The nodes' logs show a change of leader during the calls both times: once just after the conversion,
+and once when a leader handed over to a node with a shorter wake delay. A forwarding node then repeats its write, and the API permits that the first request is answered with `duplicate`.
+The checker permitted it only around an injected fault. The record now has the conversion as a fault, and the checker also accepts a forwarded duplicate if the recorded terms differ across the call.
+It still rejects one that was not forwarded, or that had no change of leader (`TestChangeOfLeaderExplainsOnlyAForwardedDuplicate`). The second failed record passes with that rule.
+
+## Review of two changed tests
+
+A model that had not written them reviewed both.
+
+| Commit | Finding | Change |
+|---|---|---|
+| `205e1321` | `outcome_unknown` is right if slot 0 does not lead, because the client ends its attempt there. But the test also accepted it when slot 0 led, so it no longer checked `failed_precondition`. | It requires `failed_precondition` if slot 0 leads in one term before and after the command. |
+| `6d1baff6` | The assertions are unchanged, and Go's issue 78156 describes the crash. But the limit of one processor also removed parallel execution from builds without the race detector. | The limit applies only with the race detector. |
