@@ -74,7 +74,7 @@ module=$(go list -m)
 # The packages with the longest tests come first in their stages.
 for package in ${packages//"$module"/.}; do
   case $package in
-    ./internal/replica/engine | ./internal/testing/simulator) background_packages+=("$package") ;;
+    ./internal/replica/engine | ./internal/testing/simulator | ./internal/testing/simulator/schedules) background_packages+=("$package") ;;
     ./tests/promisecheck) isolated_packages=("$package" "${isolated_packages[@]}") ;;
     ./cmd/freight) isolated_packages+=("$package") ;;
     ./tests/endtoend) isolated_packages=("$package" "${isolated_packages[@]}") cluster_packages=("$package" "${cluster_packages[@]}") ;;

@@ -97,14 +97,33 @@ func (n *Node) sendSignal(signal syscall.Signal) error {
 	return n.process.Process.Signal(signal)
 }
 
-// Kill sends SIGKILL and waits until the process has ended.
+// Kill sends SIGKILL and waits until the process and its bridge have ended.
 func (n *Node) Kill() error {
 	if err := n.sendSignal(syscall.SIGKILL); err != nil || n.process == nil {
 		return err
 	}
 	<-n.exited
 	n.process = nil
-	return nil
+	return n.waitUntilUnlocked()
+}
+
+// waitUntilUnlocked waits until no process has locked the data directory. A bridge is a child that ends shortly after its parent.
+func (n *Node) waitUntilUnlocked() error {
+	directory, err := os.Open(n.getPath(dataDirectory))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	for deadline := time.Now().Add(stopTimeout); ; time.Sleep(time.Millisecond) {
+		err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			// Close would not suffice, because a child between fork and exec shares the descriptor.
+			return syscall.Flock(int(directory.Fd()), syscall.LOCK_UN)
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the data directory of node %v is locked %v after its end: %w", n.Node, stopTimeout, err)
+		}
+	}
 }
 
 // stopTimeout is the sum of the documented limits of a graceful stop, and one second.
