@@ -7,6 +7,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 ### Format 7
 
+- [The time of the tests, and tests that failed under load](test-time.md)
 - [Opening format version 7: one previous format, and resized clusters](format-version-7.md)
 - [The pause of an upgrade: calls wait, and the bridge is a child process](upgrade-pause.md)
 - [Measuring the phases of a resumption](phases-of-a-resumption.md)

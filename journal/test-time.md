@@ -31,7 +31,7 @@ Then `cmd/freight` and `tests/promisecheck` ran one test at a time. On two cores
 | `testbuild` keeps executables in Go's build cache, through `go run -exec cp`. | A further build of `reprise` takes 0.3 s, without a link. A directory of our own would need a lock, an invalidation and a cleanup. |
 | 39 end-to-end tests became parallel. | They leave the serial path. |
 | The tests that need idle CPUs run in their own processes, one for every five CPUs. | On 32 cores, `TestShortCheck` bounds that stage, instead of the sum of three packages. |
-| The simulator and the engine run at idle priority beside the clusters. | They leave the first stage, and use the CPU time that the clusters leave. |
+| The tests of the simulator and the engine run at idle priority beside the clusters. | They leave the first stage, and use the CPU time that the clusters leave. |
 
 The tests that stay serial set an environment variable, or fail if a busy machine causes an election.
 
@@ -45,9 +45,24 @@ The tests that stay serial set an environment variable, or fail if a busy machin
 | `GOGC=400` for the simulator | 13.9 and 15.5 CPU seconds for a sample, against 14.3 and 14.4. |
 | The open-loop tests beside the unit tests or the parallel clusters | Not tried in a full run. With saturated CPUs, their backlog grows without bound. |
 
+## The first full run
+
+It ran on 32 cores while other builds and tests kept the load average between 140 and 240, and it had five failed tests, one of them after a timeout of 180 s.
+The installations and linters took 185 s, and `make test` 551 s: 84 for the unit stage, 146 for the isolated stage, 299 for the cluster stage and 21 more for the simulator.
+The scripted schedules took 70 s of the unit stage, and now run beside the clusters too.
+
+No run on two cores was made. The CPU times above and the simulator's 8 minutes add up to over 4,000 CPU seconds without any compilation, so 35 minutes are out of reach there without cheaper tests.
+
+`TestUpgradeCheck` failed in that run, because it started the previous release while the bridge of a killed node still had the data directory's lock. Its `Kill` now waits for that lock.
+
 ## Tests that had failed under load
 
-@TRACES@
+| Test | Cause | Evidence | Change |
+|---|---|---|---|
+| `TestLeaderWithSlowLinksIsReplaced` | The test built its 200 inputs by repeated concatenation, within its timeout of 60 s. | In three runs, the inputs took 8 to 11 s, and the starts with the election 1.5 to 1.9 s. Eight runnable threads for each core turn the former into over 60 s. | It uses a `strings.Builder`. The inputs and the timeout are the same. |
+| `TestRollingRestartFinishesFetchesThatAreNotIdempotent` | It needs 84 CPU seconds for its fixed number of commits, within a timeout of 180 s. It was slow, and did not hang. | On one core beside three busy loops, it passed in 171 s with a p50 of 0.57 s. The failed run had logged 0.9 s. | None. It needs about half a core. |
+| `TestWakeUpsAndFetchesLeaveAReserveOnDisk` | For about a second, a burst of replies is in the log, a snapshot and the data files at once. This is the known limit of very small disks. | Sampled every 10 ms, the case of fetches peaked at 38 to 54 of 64 MiB in ten runs, with up to 24 MiB each of log and snapshots. The case of wake-ups peaked at 25. The files of a failed run were not examined. | None. As a parallel test it failed 1 of 10 runs, with 71 MiB, so it stays serial, and then passed 30 of 30. A follower that was paused 87% of the time did not reproduce it. |
+| `TestContractsEndAfterAWakeUpHasFilledTheDisks` | Not reproduced. It hung before the [repair for small contracts behind large ones](priorities-at-the-reserve.md), which is its case. | It passed ten runs beside load. The earlier commit was not run. | None |
 
 ## Duplicates without an original
 
