@@ -9,7 +9,7 @@ A model ran each test in its own process on five cores of a busy machine, and to
 | Part | CPU time | Elapsed time |
 |---|---|---|
 | Compiling `cmd/reprise` with an empty cache, for each set of build settings | 225 s | 59 s |
-| 281 end-to-end tests, without those of upgrades | 2,234 s | 3,599 s in sum |
+| 281 end-to-end tests, without most of those of upgrades | 2,234 s, of which two that compiled an earlier release had 295 | 3,599 s in sum |
 | The unit packages, without the simulator | 631 s, of which the engine had 240 | |
 | `tests/manual`, without the release archives and the installation from git | 201 s | 158 s |
 | `TestShortCheck`, which mostly sleeps | | 209 s |
@@ -51,7 +51,8 @@ It ran on 32 cores while other builds and tests kept the load average between 14
 The installations and linters took 185 s, and `make test` 551 s: 84 for the unit stage, 146 for the isolated stage, 299 for the cluster stage and 21 more for the simulator.
 The scripted schedules took 70 s of the unit stage, and now run beside the clusters too.
 
-No run on two cores was made. The CPU times above and the simulator's 8 minutes add up to over 4,000 CPU seconds without any compilation, so 35 minutes are out of reach there without cheaper tests.
+No run on two cores was made. The CPU times above, the simulator, the open-loop tests and the compilation add up to an estimated 5,000 CPU seconds.
+That is 42 minutes on two saturated cores, so the aim of 35 is probably missed.
 
 `TestUpgradeCheck` failed in that run, because it started the previous release while the bridge of a killed node still had the data directory's lock. Its `Kill` now waits for that lock.
 
