@@ -47,7 +47,6 @@
 //     Retry-After or a 202; With any other reply or a minute after the last failure, once no such fetch waits.
 //   - signature: A reply failed verification, and its fetch waits; When a change of keys has verified the waiting replies.
 //     Otherwise once none waits, after a minute or at a change of leader.
-//   - quarantine: Transactions are quarantined; When an operator has decided on each.
 //   - unresolved_request: A request with effects has no usable reply, and waits for an operator; When each is resolved, or
 //     its transaction has ended.
 //   - held: Transactions are held. reprise tx list --status held lists them; When each has migrated or ended.
@@ -114,6 +113,8 @@
 //   - reprise_commit_index, reprise_applied_index, reprise_snapshot_index: | Log positions.
 //   - reprise_loop_stall_seconds: | For how long the state stage has left a probe unanswered, or 0.
 //   - reprise_replay_dissents_total: | Replays that differed from the log, including those of a restart.
+//   - reprise_read_events_total: event; Snapshot reads that the node has coordinated, the sessions that it has served as a
+//     leader, and what has made them wait longer than one pass; see read.Event.
 //   - reprise_worker_restarts_total: | Worker processes that failed to start, crashed or were killed.
 //   - reprise_replica_restarts_total: | Restarts of the replica within the process, after a disk fault or a replaced
 //     entry, or for a rebuild.

@@ -175,7 +175,7 @@ func (t *Transaction) removeAwaited(group int) {
 // The home group does not prepare. It decides and applies in one step, so it can still refuse here, and no read of its
 // keys can miss a decided commit.
 func (s *State) isReadyToCommit(t *Transaction) bool {
-	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) || s.quarantineUndoneAbort(t) {
+	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) || s.holdUnconfirmedCommit(t) {
 		return false
 	}
 	failure, isWaiting := s.participant.CheckLocal(&t.local)
@@ -247,7 +247,6 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	s.indexDeadline(phaseAborting, t.GetDeadline(), t.Number)
 	if t.IsHeld() {
 		s.catalog.GetDeployment(t.Deployment).HeldTransactionCount--
-		s.quarantined.Delete(t.Number)
 		if !strings.HasSuffix(t.Ending.Diagnostic, message) {
 			message += "; the transaction was held after " + t.Ending.Diagnostic
 		}
@@ -257,7 +256,7 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	}
 	s.stopWithdrawalTimer(t)
 	s.intents.StopAwaiting(t.Number, t.Ending)
-	t.Phase = phaseAborting
+	t.Phase, t.Ending.AwaitsConfirmation = phaseAborting, false
 	t.Ending.Failure = &enginepb.Failure{Code: code, Message: message}
 	if t.FollowUp != nil && len(t.ParentAbort) > 0 {
 		s.addUnreleasedGroups(t)
@@ -333,6 +332,7 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	if outcome.Id == "" {
 		outcome.Id = t.Id
 		s.ended.addTransaction(t)
+		s.restoration.ForgetID(t.Id)
 	}
 	outcome.StartDigest, outcome.Annotations = s.getStartDigest(t), t.Annotations
 	audit.Program, audit.Input, audit.Record, audit.StartTime = t.Program, t.Input, t.Record, t.StartTime
