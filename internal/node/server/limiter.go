@@ -38,6 +38,7 @@ func newRequestLimiter(routes *Routes) *requestLimiter {
 	uploads := newRequestPool("uploads of executables", 16, 2*maxDeployRequestBytes, maxDeployRequestBytes)
 	probes := newRequestPool("status requests", 4096, 16<<20, maxSmallRequestBytes)
 	exchanges := newRequestPool("exchanges of the registry", 1024, 64<<20, limits.MaxRequestBytes)
+	upgrades := newRequestPool("calls of an upgrade", 4096, 16<<20, limits.MaxRequestBytes)
 	healthChecks := newRequestPool("health checks", 4096, 16<<20, maxSmallRequestBytes)
 	return &requestLimiter{
 		queryResponses:    newRequestPool("responses to look-ups and reads", 0, 256<<20, 0),
@@ -62,6 +63,11 @@ func newRequestLimiter(routes *Routes) *requestLimiter {
 			"/metrics": probes, "/livez": healthChecks, "/readyz": healthChecks, "/safe-to-stop": healthChecks,
 
 			reprisev1connect.RegistryServiceExchangeEntriesProcedure: exchanges,
+
+			// The calls that wait for the end of an upgrade must not displace those that end it.
+			reprisev1connect.UpgradeServiceGetNodeVersionProcedure:   upgrades,
+			reprisev1connect.UpgradeServiceGetUpgradeStatusProcedure: upgrades,
+			reprisev1connect.UpgradeServiceAdvanceUpgradeProcedure:   upgrades,
 		},
 	}
 }

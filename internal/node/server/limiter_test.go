@@ -41,7 +41,12 @@ func TestRequestLimiterBoundsRequestsAndBytes(t *testing.T) {
 			requireResponse("/", 21, hasLength, http.StatusTooManyRequests, "limit of 100 bytes in tests")
 			whileHandling = func() {
 				requireResponse("/", 0, hasLength, http.StatusTooManyRequests, "limit of 2 requests in tests")
-				requireResponse(reprisev1connect.AdminServiceGetNodeStatusProcedure, 2, hasLength, http.StatusOK, "")
+				for _, procedure := range []string{
+					reprisev1connect.AdminServiceGetNodeStatusProcedure, reprisev1connect.UpgradeServiceGetNodeVersionProcedure,
+					reprisev1connect.UpgradeServiceGetUpgradeStatusProcedure, reprisev1connect.UpgradeServiceAdvanceUpgradeProcedure,
+				} {
+					requireResponse(procedure, 2, hasLength, http.StatusOK, "")
+				}
 			}
 			requireResponse("/", 20, hasLength, http.StatusOK, "")
 		}
