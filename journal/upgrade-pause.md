@@ -25,11 +25,13 @@ Reading the code showed three causes of failures and one of delay:
 Only the process that has accepted a call can answer it, so it has to outlive the start of its successor. The bridge stops its replica, releases the data
 directory, and passes the listening socket to its parent. It then forwards its calls to that address as to any other node. The router already tracks
 whether an attempt may have applied, so the queue is one hook in its retry loop, and the existing limit on waiting calls bounds it.
+The calls that end the upgrade therefore have a pool of their own.
 
 Reads bypass that loop, because each node coordinates its own. The first version missed that, and passed its test once. Six more runs all failed.
 A read that fails during an upgrade is now repeated through the router.
 
-The child costs three things. A killed parent's child can hold the data directory a moment longer, so a start waits for the lock. SIGSTOP to the node's
+The child costs three things. A killed parent's child can hold the data directory a moment longer, so a start waits for the lock. The fifth
+release does not wait, and a promise check that started it right after a SIGKILL saw it exit. SIGSTOP to the node's
 process ID does not stop the bridge. The earlier bridges replace their process from any thread, which loses the parent-death signal, so a node that starts on
 data before format 6 keeps the earlier behavior until its next restart.
 
