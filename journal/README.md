@@ -13,6 +13,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Intents instead of prepares](intents.md)
 - [Requesting intents: reuse, floors and prediction](requests-for-intents.md)
 - [One population on several players](sharded-load.md)
+- [The times of a transaction's choices](times-of-choices.md)
 - [A model of intents and of reads in one pass](model-of-intents.md)
 - [Reads in one pass](reads-in-one-pass.md)
 - [Checking intents and one-pass reads on real processes](counter-check.md)
