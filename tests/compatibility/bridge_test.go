@@ -46,6 +46,7 @@ var bridge6TestNames = []string{
 	"TestStaleCursorIsRefusedAfterTheRestoreOfAVersion2Backup",
 	"TestEarlierSDKIsHeldAfterAPayment",
 	"TestEarlierSDKTakesNoJobOrNullAsAPrice",
+	"TestClusterIsConvertedASecondTime",
 	"TestFixturesOfEveryRelease",
 }
 

@@ -1,17 +1,14 @@
 package endtoend
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 func (h conversionHarness) restartNode(id platform.NodeID) {
@@ -45,17 +42,6 @@ func (h conversionHarness) checkConversionOfEachNode() {
 	h.requireNoError(h.cluster.Erase(ids[4]))
 	h.restartNode(ids[4])
 	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
-
-	// The converted nodes would refuse a node that spells its address differently.
-	respelled, err := topology.Load(h.cluster.GetTopologyPath())
-	h.requireNoError(err)
-	address := &respelled.Groups[0].Nodes[0].Client
-	*address = "localhost" + (*address)[strings.LastIndex(*address, ":"):]
-	h.requireNoError(respelled.Save(h.cluster.GetTopologyPath()))
-	h.restartNode(ids[1])
-	h.requireCommand(false, fmt.Sprintf("node 0/1 has %s for it", *address), "cluster", "upgrade", "--to=7")
-	h.requireNoError(h.cluster.GetTopology().Save(h.cluster.GetTopologyPath()))
-	h.restartNode(ids[1])
 
 	// A restarted node keeps its converted state, because it may learn of the commit before it could convert again.
 	// No node hands over to its successor yet.

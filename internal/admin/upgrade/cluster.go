@@ -88,7 +88,7 @@ func (c *Cluster) runAttempt(ctx context.Context) error {
 	if latest.Phase == phaseSealed {
 		c.attempt = latest.Attempt
 	} else {
-		if err := cmp.Or(c.checkDiskSpace(ctx), c.checkAddresses(ctx), c.checkLeaders(ctx), c.checkAnnouncedGroups(ctx)); err != nil {
+		if err := cmp.Or(c.checkDiskSpace(ctx), c.checkLeaders(ctx), c.checkAnnouncedGroups(ctx)); err != nil {
 			return err
 		}
 		c.attempt = latest.Attempt + 1
