@@ -11,8 +11,8 @@
 //
 // Each item has a step, and then what happens if the command dies in it.
 //
-//   - Wait: A majority of every group that is not retired runs the bridge. No answering node may run an earlier release,
-//     lack disk space, and no leader may report an obstacle; The cluster serves.
+//   - Wait: A majority of every group that is not retired runs the bridge. No answering node may run an earlier release
+//     or lack disk space, and no leader may report an obstacle; The cluster serves.
 //   - Pause: No write, step, timer, request or move starts, and the source of an undecided move aborts it. Requests in
 //     flight, commits and messages between groups finish within --drain-timeout (30 s); The cluster serves again after 10 s.
 //   - Convert: Each group logs a seal. Every replica exports its state as rows and builds a snapshot from them. A majority
