@@ -29,6 +29,7 @@ The calls that end the upgrade therefore have a pool of their own.
 
 Reads bypass that loop, because each node coordinates its own. The first version missed that, and passed its test once. Six more runs all failed.
 A read that fails during an upgrade is now repeated through the router.
+One run of ten under load failed with EOF: the bridge exited right after a slow call, while that client reused its connection. It now waits for 2 s without a call.
 
 The child costs three things. A killed parent's child can hold the data directory a moment longer, so a start waits for the lock. The fifth
 release does not wait, and a promise check that started it right after a SIGKILL saw it exit. SIGSTOP to the node's

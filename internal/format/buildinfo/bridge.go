@@ -13,7 +13,7 @@ var (
 	// Bridge5 opens format version 5 for Bridge6.
 	Bridge5 = Bridge{"reprise-format5", "8b166ddcc8fab449934fc4acdd128c69a4706c11"}
 	// Bridge6 opens format version 6. It is the only one that this release runs.
-	Bridge6 = Bridge{"reprise-format6", "f52e181f8bf4c026d8a35af3524e83777f2c9eed"}
+	Bridge6 = Bridge{"reprise-format6", "cac9a870e0f476ce3e135430a0c4ac71e64ac2ed"}
 	// Bridges has all of them.
 	Bridges = []Bridge{Bridge4, Bridge5, Bridge6}
 )
