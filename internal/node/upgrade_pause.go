@@ -17,7 +17,7 @@ import (
 const (
 	// maxUpgradeDelay limits the wait of a call, also if the command has died and left the cluster paused.
 	maxUpgradeDelay = time.Minute
-	// minLingerTime lets a busy client send its next request before its connection closes.
+	// minLingerTime follows the last call. It lets that client send its next request before its connection closes.
 	minLingerTime = 2 * time.Second
 )
 
@@ -104,10 +104,11 @@ func (n *node) yieldToSuccessor(ctx context.Context, listener *sharedListener, u
 	n.upgrade.pause.coverHandover()
 	ctx, cancel := context.WithTimeout(ctx, maxUpgradeDelay)
 	defer cancel()
-	if contexttime.Sleep(ctx, minLingerTime) && !n.server.IsIdle() {
-		debug.FreeOSMemory() // A wait may keep this process for long.
-	}
-	for !n.server.IsIdle() && contexttime.Sleep(ctx, upgradePollInterval) {
+	defer time.AfterFunc(2*minLingerTime, debug.FreeOSMemory).Stop() // A wait may keep this process for long.
+	for lastCallTime := time.Now(); time.Since(lastCallTime) < minLingerTime && contexttime.Sleep(ctx, upgradePollInterval); {
+		if !n.server.IsIdle() {
+			lastCallTime = time.Now()
+		}
 	}
 	return nil
 }
