@@ -130,7 +130,8 @@ func (u *Usage) addUsage(other Usage) {
 // isAlive reports whether the process that was listed still runs.
 func isAlive(listed procfs.ProcStat) bool {
 	stat, err := readProcessStat(listed.PID)
-	return err == nil && stat.Starttime == listed.Starttime && stat.State != "Z"
+	// State is that of the first thread. The files of the process stay open until its last thread has ended.
+	return err == nil && stat.Starttime == listed.Starttime && (stat.State != "Z" || stat.NumThreads > 1)
 }
 
 func readProcessStat(processID int) (procfs.ProcStat, error) {
