@@ -207,8 +207,8 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 	switch ending := home.Open.Ending; kind {
 	case reprisev1.WaitKind_WAIT_KIND_MIGRATION:
 		wait.Description = "a migration to a fixed deployment, because it is held"
-		if ending.GetIsQuarantined() {
-			wait.Description = "'reprise quarantine release' or 'reprise tx terminate', because it is quarantined"
+		if ending.GetAwaitsConfirmation() {
+			wait.Description = "'reprise restore confirm' or 'reprise tx terminate', because a restore holds its commit"
 		}
 	case reprisev1.WaitKind_WAIT_KIND_RELEASE:
 		wait.Description, wait.Groups, wait.TimeoutTimeMicros = "the release of its holds in "+programtext.FormatGroups(ending.Awaited), ending.Awaited, ending.ReleaseTimeoutTime
@@ -262,7 +262,10 @@ func addFetch(wait *reprisev1.TransactionWait, pending *enginepb.PendingOperatio
 	if fetch.MayBeProcessed {
 		wait.Description += "; it may have been processed in the attempt " + fetch.Attempt
 	}
-	if pending.Fetch.GetHold() != nil {
+	if hold := pending.Fetch.GetHold(); hold.GetIsFromRestore() && (!pending.Fetch.MayBeProcessed || hold.AwaitsConfirmation) {
+		wait.Description += ", and is deferred: " + fetch.HoldCause
+		return
+	} else if hold != nil {
 		wait.Description += ", and waits for 'reprise tx resolve': " + fetch.HoldCause
 		return
 	}

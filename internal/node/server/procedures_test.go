@@ -21,19 +21,19 @@ var methodClasses = []struct {
 		"BufferService":      {"DeleteMessages"},
 		"GroupBufferService": {"DeleteMessages"},
 		"PlacementService":   {"ChangePlacement", "InitializeNode"},
-		"QuarantineService":  {"EndQuarantine"},
 		"RegistryService":    {"PutEntries", "ExchangeEntries"},
 		"RequestService":     {"ResolveRequests", "ExtendDeadlines"},
-		"RestoreService":     {"UpdateRestore"},
+		"RestoreService":     {"UpdateRestore", "ConfirmGroupTransactions"},
 		"UpgradeService":     {"AdvanceUpgrade"},
 	}},
 	// The phases of an export. ReadExport raises the group's clock to the timestamp of its request.
 	{[]access{accessAdminister}, map[string][]string{
 		"GroupInspectionService": {"OpenExport", "ReadExport", "CloseExport"},
 	}},
-	// Mutations whose handlers call checkWrite.
+	// Mutations whose handlers call checkWrite or CheckConfirmation.
 	{[]access{accessScoped}, map[string][]string{
 		"RepriseService": {"Start", "Send", "Publish", "Cancel", "Terminate", "Submit"},
+		"RestoreService": {"ConfirmTransactions"},
 	}},
 	// Backups.
 	{[]access{accessBackup}, map[string][]string{
@@ -53,10 +53,9 @@ var methodClasses = []struct {
 		"BufferService":          {"ListMessages"},
 		"GroupBufferService":     {"ScanMessages"},
 		"PlacementService":       {"GetPlacement", "GetShardLoad"},
-		"QuarantineService":      {"ListQuarantine"},
 		"RegistryService":        {"ListEntries"},
 		"RequestService":         {"ListUnresolvedRequests"},
-		"RestoreService":         {"GetRestoreStatus", "FindSourceRequests"},
+		"RestoreService":         {"GetRestoreStatus", "FindSourceRequests", "ListUnconfirmedTransactions"},
 		"UpgradeService":         {"GetNodeVersion", "GetUpgradeStatus"},
 		"MonitoringService":      {"GetClusterStatus", "GetNodeReport"},
 	}},
