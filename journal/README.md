@@ -17,6 +17,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [A model of intents and of reads in one pass](model-of-intents.md)
 - [Reads in one pass](reads-in-one-pass.md)
 - [Reads and clock skew](reads-and-clock-skew.md)
+- [Comparing engines by replay](replay-oracle.md)
 - [Checking intents and one-pass reads on real processes](counter-check.md)
 - [The leader's own hash in its entry: refuted](leader-hash.md)
 - [Where the time goes with intents](time-with-intents.md)
