@@ -45,6 +45,8 @@ type Options struct {
 	HasDefaultDeadlines bool
 	// HasArchive gives the cluster an Archive from its start.
 	HasArchive bool
+	// PreferredSlots lists the nodes of each group that are in the leader_zone.
+	PreferredSlots []int
 	// OmitsFinish ends the run with its scenario, which may then leave work unfinished.
 	OmitsFinish bool
 	// LogOutput, unless nil, receives the logs of all replicas and the simulator's own.

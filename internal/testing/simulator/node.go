@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -89,6 +90,7 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 		DataCacheBytes:   n.getDataCacheBytes(),
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
 		AddressHashBits: c.options.AddressHashBits, MemoryBytes: c.options.MemoryBytes,
+		IsPreferredLeader: slices.Contains(c.options.PreferredSlots, n.ID.Slot),
 	})
 	if err != nil {
 		c.logEvent("replica does not open", "node", n.ID, "error", err)
