@@ -121,15 +121,15 @@ func (c *Client) GetWakeDelay() time.Duration { return c.view.wakeDelay }
 func (c *Client) IsSendingSnapshot() bool { return c.view.isSendingSnapshot }
 
 // StepDown transfers leadership, if this node has it, to the most suitable peer. The node then behaves
-// for a few seconds as if Application.CanLead returned false. ChangeRole reports the result.
-func (c *Client) StepDown() { c.requestTransfer(c.node.stepDown) }
+// for a few seconds as if Application.CanLead returned false. ChangeRole reports the result. reason is for the log.
+func (c *Client) StepDown(reason string) { c.requestTransfer(func() { c.node.stepDown(reason) }) }
 
 // OfferLeadership transfers leadership, if this node has it, to the peer in slot, provided that the peer can lead and
 // is not behind. It returns whether that was so at the last tick. ChangeRole reports the result.
-func (c *Client) OfferLeadership(slot int) (isOffered bool) {
+func (c *Client) OfferLeadership(slot int, reason string) (isOffered bool) {
 	isOffered = c.view.successorSlots&(1<<slot) != 0
 	if isOffered {
-		c.requestTransfer(func() { c.node.transferLeadership(false, slot) })
+		c.requestTransfer(func() { c.node.transferLeadership(false, slot, reason) })
 	}
 	return isOffered
 }
@@ -195,6 +195,9 @@ func (c *Client) notifyRoleChange() {
 // reportReadiness answers the Node's poll.
 func (c *Client) reportReadiness() {
 	report := readinessReport{canLead: c.config.Application.CanLead(), canVote: c.config.Application.CanVote()}
+	if !report.canLead && c.config.ExplainCannotLead != nil {
+		report.cannotLeadCause = c.config.ExplainCannotLead()
+	}
 	report.applyDuration = c.applyDuration
 	report.needsPreload = c.config.NeedsPreload != nil && c.config.NeedsPreload()
 	report.hasValidState, report.appliedIndex = c.config.HasValidState == nil || c.config.HasValidState(), c.applied.index

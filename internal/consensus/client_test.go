@@ -100,7 +100,7 @@ func TestProposalsThatMeetAFailedTransferLeaveNoGap(t *testing.T) {
 		leader, expectedIndex := c.waitForLeader(), c.getCommittedIndex()+1
 		c.dropMessages(func(message simulation.Message) bool { return hasRaftType(message, raftpb.MsgTimeoutNow) })
 		c.callOnLoop(leader, func(p *testProcess) {
-			p.client.StepDown()
+			p.client.StepDown("test")
 			c.requireNoError(p.proposeEntry(0))
 		})
 		c.waitUntil("the proposal commits", 2*time.Second, func() bool { return c.getCommittedIndex() == expectedIndex })
@@ -174,8 +174,8 @@ func TestProposalOfAnEarlierTermIsNotAppended(t *testing.T) {
 	c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.client.NewProposer(stage).Propose(make([]byte, 24), 0, nil)) })
 	for term := c.getStatus(leader).Term; c.waitForLeader() != leader || c.getStatus(leader).Term == term; {
 		c.callOnLoop(c.waitForLeader(), func(p *testProcess) {
-			if !p.client.OfferLeadership(leader) {
-				p.client.StepDown()
+			if !p.client.OfferLeadership(leader, "test") {
+				p.client.StepDown("test")
 			}
 		})
 		c.world.RunFor(10 * time.Second)

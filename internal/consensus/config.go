@@ -103,6 +103,8 @@ type Config struct {
 	// ReportEarlyCommit, unless nil, tells that the entries of ApplyEarly up to index have committed. Apply gets them only
 	// once this node's own log has stored them. Calls may repeat an index.
 	ReportEarlyCommit func(index uint64)
+	// ExplainCannotLead, unless nil, returns why Application.CanLead has just returned false, for the log.
+	ExplainCannotLead func() error
 	// ReportStalledLeader, unless nil, runs on the log stage. It gets true when the node loses its leadership while the state stage
 	// is stalled and so cannot learn of that, and false once that stage answers again.
 	ReportStalledLeader func(isStalled bool)

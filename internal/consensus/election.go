@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -46,6 +48,7 @@ type electionState struct {
 	canLead, requestsPromotion bool
 	// noCampaignUntilTick is the end of the period that StepDown begins.
 	noCampaignUntilTick int
+	stepDownReason      string
 	isTransferring      bool
 	nextTransferTick    int
 	// offerCompletionTick is when completeOffer is due, or zero if the last transfer was no offer.
@@ -182,15 +185,31 @@ func (n *Node) tickLeader() {
 	}
 	// A backlog of its own term is no reason to transfer, because the followers have to apply the same entries.
 	if !e.canLead && n.tickCount >= e.nextTransferTick && (!n.hasBacklog() || !n.isEstablishedLeader() || n.hasStalledStage()) {
-		n.transferLeadership(n.getStallReason(mandatoryStallTimeouts) != "", platform.NoSlot)
+		n.transferLeadership(n.getStallReason(mandatoryStallTimeouts) != "", platform.NoSlot, n.explainCannotLead())
 	}
 }
 
+// explainCannotLead requires that electionState.canLead is false.
+func (n *Node) explainCannotLead() (reason string) {
+	reason = cmp.Or(n.writer.fault, n.damageReason, n.getStallReason(leaderStallTimeouts))
+	switch {
+	case reason != "":
+		return reason
+	case n.tickCount < n.election.noCampaignUntilTick:
+		return n.election.stepDownReason
+	case n.readiness.cannotLeadCause != nil:
+		return n.readiness.cannotLeadCause.Error()
+	case n.hasBacklog():
+		return "it has yet to apply the committed log"
+	}
+	return "it is not ready to lead"
+}
+
 // stepDown implements Client.StepDown.
-func (n *Node) stepDown() {
+func (n *Node) stepDown(reason string) {
 	n.election.noCampaignUntilTick = n.tickCount + abstentionTimeouts*n.electionTicks
-	n.election.canLead = false
-	n.transferLeadership(true, platform.NoSlot)
+	n.election.canLead, n.election.stepDownReason = false, reason
+	n.transferLeadership(true, platform.NoSlot, reason)
 }
 
 // visitSuccessors calls visit for each active voter to which the node could transfer its leadership. canLead is false
@@ -216,7 +235,7 @@ func (n *Node) getSuccessorSlots() (slots uint8) {
 // transferLeadership picks the current voter with the longest log among those that can lead. If there
 // is none and isMandatory is true, it picks among the other active voters. Unless requiredSlot is
 // platform.NoSlot, it considers no other slot.
-func (n *Node) transferLeadership(isMandatory bool, requiredSlot int) {
+func (n *Node) transferLeadership(isMandatory bool, requiredSlot int, reason string) {
 	if n.election.isTransferring {
 		return
 	}
@@ -235,7 +254,7 @@ func (n *Node) transferLeadership(isMandatory bool, requiredSlot int) {
 	if best.raftID == raft.None {
 		return
 	}
-	n.logger.Info("transferring leadership", "to_slot", getSlot(best.raftID))
+	n.logger.Info("transferring leadership", "to_slot", getSlot(best.raftID), "reason", reason)
 	// Raft refuses proposals until a failed transfer times out, so leave time for them between attempts.
 	n.election.isTransferring, n.election.nextTransferTick = true, n.tickCount+3*n.electionTicks
 	n.election.offerCompletionTick = 0

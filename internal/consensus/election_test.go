@@ -228,7 +228,7 @@ func TestStepDownTransfersLeadership(t *testing.T) {
 		c.crashNodes(followers[0])
 		c.cannotLead[followers[1]], c.cannotLead[followers[3]] = true, true
 		c.world.RunFor(time.Second)
-		c.callOnLoop(leader, func(p *testProcess) { p.client.StepDown() })
+		c.callOnLoop(leader, func(p *testProcess) { p.client.StepDown("test") })
 		if c.getStatus(leader).Serving {
 			c.failTest("the leader still serves during the transfer")
 		}
@@ -240,7 +240,7 @@ func TestFailedTransferResumesServing(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
 	leader := c.waitForLeader()
 	c.dropMessages(func(message simulation.Message) bool { return hasRaftType(message, raftpb.MsgTimeoutNow) })
-	c.callOnLoop(leader, func(p *testProcess) { p.client.StepDown() })
+	c.callOnLoop(leader, func(p *testProcess) { p.client.StepDown("test") })
 	c.waitUntil("the leader serves again", time.Second, func() bool { return c.findLeader() == leader })
 	c.commitEntries(1)
 }

@@ -62,7 +62,7 @@ func TestHandoverDoesNotWaitForTheLease(t *testing.T) {
 		c := newCluster(t, seed, noSnapshots)
 		c.crashNodes(c.listFollowers()[0])
 		leader, lease := c.waitForLease()
-		c.callOnLoop(leader, func(process *testProcess) { process.client.StepDown() })
+		c.callOnLoop(leader, func(process *testProcess) { process.client.StepDown("test") })
 		c.waitForSuccessor(leader, lease, 200*time.Millisecond)
 	})
 }
@@ -76,7 +76,7 @@ func TestSuccessorWaitsForTheLeaseOfALeaderThatMissesItsHandover(t *testing.T) {
 			isTransferring = isTransferring || hasRaftType(message, raftpb.MsgTimeoutNow)
 			return isTransferring && message.To == getNodeID(leader)
 		})
-		c.callOnLoop(leader, func(process *testProcess) { process.client.StepDown() })
+		c.callOnLoop(leader, func(process *testProcess) { process.client.StepDown("test") })
 		c.waitForSuccessor(leader, lease, 10*time.Second)
 	})
 }

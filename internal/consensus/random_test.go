@@ -209,7 +209,7 @@ func (s *randomSchedule) listFaults() []func(slot int) {
 			stage := platform.StageID(s.random.IntN(int(platform.StageCount)))
 			s.getMachine(slot).StallStage(stage, s.drawDuration(50*time.Millisecond<<s.random.IntN(7)))
 		},
-		func(slot int) { s.callOnLoop(slot, func(p *testProcess) { p.client.StepDown() }) },
+		func(slot int) { s.callOnLoop(slot, func(p *testProcess) { p.client.StepDown("test") }) },
 		func(slot int) {
 			s.cannotLead[slot], s.cannotVote[slot] = s.random.IntN(3) == 0, s.random.IntN(4) == 0
 			s.loadDelays[slot] = s.drawDuration(time.Millisecond << s.random.IntN(11))

@@ -27,8 +27,10 @@ var stallReasons = [platform.StageCount]string{
 // readinessReport is the Application's answer to a poll.
 type readinessReport struct {
 	canLead, canVote, needsPreload, hasValidState bool
-	appliedIndex                                  uint64
-	applyDuration                                 time.Duration
+	// cannotLeadCause may be nil although canLead is false.
+	cannotLeadCause error
+	appliedIndex    uint64
+	applyDuration   time.Duration
 }
 
 // readinessState is what the Node knows about the other stages.

@@ -132,7 +132,7 @@ func (n *Node) handOverIfDamaged() {
 	if n.damageReason == "" || e.isTransferring || n.tickCount < e.nextTransferTick || n.rebuild.damageTransferCount >= maxDamageTransferCount {
 		return
 	}
-	n.transferLeadership(true, platform.NoSlot)
+	n.transferLeadership(true, platform.NoSlot, n.damageReason)
 	if e.isTransferring {
 		n.rebuild.damageTransferCount++
 	}

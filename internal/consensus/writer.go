@@ -195,7 +195,7 @@ func (n *Node) setDiskFault(fault string) {
 		n.logger.Error("disk fault", "reason", fault)
 		n.writer.faultTick = n.tickCount
 		if n.isLeader() {
-			n.stepDown()
+			n.stepDown(fault)
 		}
 	}
 	n.writer.fault = fault

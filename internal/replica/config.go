@@ -13,7 +13,7 @@ import (
 
 // Config is the environment of a replica.
 type Config struct {
-	// IsPreferredLeader makes a leader without this flag hand over to the replica, unless its machine is slower.
+	// IsPreferredLeader makes a leader without this flag hand over to the replica, unless its other costs outweigh that.
 	IsPreferredLeader bool
 
 	ClusterID  string

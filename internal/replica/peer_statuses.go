@@ -19,6 +19,8 @@ const (
 	cutOffTimeout = 4 * statusInterval
 	// roundTripSampleCount statuses span one second.
 	roundTripSampleCount = 5
+	// distanceSampleCount statuses span ten seconds, in which even a saturated replica answers one of them promptly.
+	distanceSampleCount = 50
 	// minOriginDistance is less than the distance between the random origins of two processes' monotonic times.
 	minOriginDistance = 24 * time.Hour
 )
@@ -165,10 +167,34 @@ func (s *peerStatuses) selectBackupSlot(storedDeployments []uint32) int {
 
 // getMajorityRoundTrip returns the time within which a majority answers this replica, or zero if it is not known.
 func (s *peerStatuses) getMajorityRoundTrip() time.Duration {
+	return s.findMajorityRoundTrip(func(estimate *roundTripEstimate) time.Duration { return estimate.minimum })
+}
+
+// getDistance returns the round trips that a leader here would add to each entry, or zero if they are not known. One is that to a
+// majority. The other is that to the leader_zone: the four entries of a transaction share four exchanges with the clients, the
+// endpoints and the other leaders there. isPreferred means that this replica is in that zone.
+func (s *peerStatuses) getDistance(isPreferred bool) time.Duration {
+	distance := s.findMajorityRoundTrip((*roundTripEstimate).getDistance)
+	if isPreferred || distance == 0 {
+		return distance
+	}
+	var zoneRoundTrips []time.Duration
+	for slot := range s.peers {
+		if estimate := &s.peers[slot].roundTrip; s.getStatus(slot).GetIsPreferredLeader() && len(estimate.samples) > 0 {
+			zoneRoundTrips = append(zoneRoundTrips, estimate.getDistance())
+		}
+	}
+	if len(zoneRoundTrips) == 0 {
+		return distance
+	}
+	return distance + slices.Min(zoneRoundTrips)
+}
+
+func (s *peerStatuses) findMajorityRoundTrip(getRoundTrip func(*roundTripEstimate) time.Duration) time.Duration {
 	roundTrips := []time.Duration{0} // This replica is part of the majority.
 	for slot := range s.peers {
 		if estimate := &s.peers[slot].roundTrip; s.getStatus(slot) != nil && len(estimate.samples) > 0 {
-			roundTrips = append(roundTrips, max(1, estimate.minimum))
+			roundTrips = append(roundTrips, max(1, getRoundTrip(estimate)))
 		}
 	}
 	if len(roundTrips) < platform.Majority {
@@ -191,9 +217,12 @@ func (e *roundTripEstimate) addSample(sendTime, returnTime time.Duration) {
 		return
 	}
 	e.latest = attestation.RoundTripSample{SendTime: sendTime, Duration: max(returnTime-sendTime, 0)}
-	e.samples = append(getLastElements(e.samples, roundTripSampleCount-1), e.latest.Duration)
-	e.minimum = slices.Min(e.samples)
+	e.samples = append(getLastElements(e.samples, distanceSampleCount-1), e.latest.Duration)
+	e.minimum = slices.Min(getLastElements(e.samples, roundTripSampleCount))
 }
+
+// getDistance requires a sample.
+func (e *roundTripEstimate) getDistance() time.Duration { return slices.Min(e.samples) }
 
 // getLastElements returns at most count elements.
 func getLastElements[T any](elements []T, count int) []T {

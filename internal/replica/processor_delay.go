@@ -12,8 +12,6 @@ const (
 	// A peer is charged more than it has measured, because it measures without a leader's load. On an overloaded machine,
 	// the timers of one process can be several times as late as those of another.
 	peerStealPercent, peerWakePercent = 150, 600
-	// minProcessorGain is the gain per entry that never justifies a handover.
-	minProcessorGain = time.Millisecond
 	// averageWeight gives the reported average a half-life of about 2 s, in ticks of statusInterval.
 	averageWeight = 16
 )
@@ -34,14 +32,14 @@ func (d processorDelay) getTimerDelay() time.Duration {
 	return wakesPerEntry * (d.wakeDelay - normalWakeDelay)
 }
 
-// estimateGain returns by how much sooner each entry would commit if peer led instead, beyond minProcessorGain.
-func (d processorDelay) estimateGain(peer processorDelay) time.Duration {
+// estimateExcess returns by how much sooner each entry would at least commit if peer led instead, or zero.
+func (d processorDelay) estimateExcess(peer processorDelay) time.Duration {
 	peerStealDelay := peer.getStealDelay() * peerStealPercent / 100
 	gain := d.getStealDelay() - max(peerStealDelay, peer.getTimerDelay())
 	if peer.wakeDelay > 0 {
 		gain = max(gain, d.getTimerDelay()-max(peerStealDelay, wakesPerEntry*peer.wakeDelay*peerWakePercent/100))
 	}
-	return gain - minProcessorGain
+	return max(0, gain)
 }
 
 func (d processorDelay) getMaximum(other processorDelay) processorDelay {

@@ -153,8 +153,8 @@ func (r *Replica) openConsensus() (err error) {
 			return r.awaitWriteBacklog(resume) && values.prepareEntry(index, data, resume)
 		},
 		ApplyEarly: r.applyEarly, MayApplyEarly: r.mayApplyEarly, ReportEarlyCommit: r.handleEarlyCommit,
-		ReportStalledLeader: config.ReportStalledLeader,
-		VerifySnapshot:      r.loader.verifySnapshot, HandleDamagedSegment: r.loader.rows.markIfCorrupt, HasValidState: r.hasValidState,
+		ReportStalledLeader: config.ReportStalledLeader, ExplainCannotLead: r.checkEligibility,
+		VerifySnapshot: r.loader.verifySnapshot, HandleDamagedSegment: r.loader.rows.markIfCorrupt, HasValidState: r.hasValidState,
 		SyncApplication:  func(done func(error)) { r.history.Sync(done) },
 		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes, DiskBytes: int64(config.DiskBytes),
 	})
@@ -224,7 +224,7 @@ func (r *Replica) createComponents(env environment, record *archiveRecord) {
 	r.leadership = newLeadership(env, r.consensus, r.history, r.shardMap, r.alarms, r.watchers)
 	r.divergence = newDivergenceDetector(env, r.statuses, r.alarms, func() {
 		r.leadership.stopLeading()
-		r.consensus.StepDown()
+		r.consensus.StepDown("its state differs from the majority's")
 	})
 	r.confirmation = newSnapshotConfirmation(func(index, hash uint64) bool {
 		return !r.replayCheck.isPending() && r.divergence.hasPeerHash(index, hash)

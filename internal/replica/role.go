@@ -142,8 +142,8 @@ func (r *Replica) hasValidState() bool {
 		(r.consensus.GetStatus().Role != consensus.RoleLeader || r.history.IsDurablyComplete())
 }
 
-// StepDown hands leadership to another replica, if this one has it.
-func (r *Replica) StepDown() { r.consensus.StepDown() }
+// StepDown hands leadership to another replica before a shutdown, if this one has it.
+func (r *Replica) StepDown() { r.consensus.StepDown("the node is stopping") }
 
 // IsLeading reports whether this replica does the work of a leader. It may not know yet that it was deposed.
 func (r *Replica) IsLeading() bool { return r.leadership.leader != nil }

@@ -37,7 +37,7 @@ func (r *Replica) handleTick() {
 	if r.IsLeading() {
 		r.leadership.leader.HandleTick()
 	}
-	r.handover.handleTick()
+	r.handover.handleTick(r.appliedIndex)
 	r.lostState.handleTick()
 	if !r.divergence.isDiverged && !r.replayCheck.isPending() {
 		r.archive.handleTick()

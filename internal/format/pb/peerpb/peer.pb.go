@@ -607,6 +607,8 @@ type Status struct {
 	RequiredSlots uint32 `protobuf:"varint,55,opt,name=required_slots,json=requiredSlots,proto3" json:"required_slots,omitempty"`
 	// The nanoseconds within which the sender hears back from a majority, or zero if that is not known.
 	MajorityRoundTrip int64 `protobuf:"varint,56,opt,name=majority_round_trip,json=majorityRoundTrip,proto3" json:"majority_round_trip,omitempty"`
+	// The sum of the sender's least recent round trips to a majority and to the leader_zone, in nanoseconds, or zero if it is not known.
+	Distance int64 `protobuf:"varint,57,opt,name=distance,proto3" json:"distance,omitempty"`
 	// The last entry that the sender knows to be in the archive of archive_url.
 	ArchivedIndex uint64 `protobuf:"varint,140,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
 	ArchiveUrl    string `protobuf:"bytes,141,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
@@ -808,6 +810,13 @@ func (x *Status) GetRequiredSlots() uint32 {
 func (x *Status) GetMajorityRoundTrip() int64 {
 	if x != nil {
 		return x.MajorityRoundTrip
+	}
+	return 0
+}
+
+func (x *Status) GetDistance() int64 {
+	if x != nil {
+		return x.Distance
 	}
 	return 0
 }
@@ -1960,7 +1969,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"ping_round\x18\x0e \x01(\x04R\tpingRound\x12!\n" +
 	"\fechoed_round\x18\x0f \x01(\x04R\vechoedRound\x124\n" +
-	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xb7\n" +
+	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xd3\n" +
 	"\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
@@ -1987,7 +1996,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x14has_accepted_secrets\x18H \x01(\bR\x12hasAcceptedSecrets\x12\x1a\n" +
 	"\bstopping\x186 \x01(\bR\bstopping\x12%\n" +
 	"\x0erequired_slots\x187 \x01(\rR\rrequiredSlots\x12.\n" +
-	"\x13majority_round_trip\x188 \x01(\x03R\x11majorityRoundTrip\x12&\n" +
+	"\x13majority_round_trip\x188 \x01(\x03R\x11majorityRoundTrip\x12\x1a\n" +
+	"\bdistance\x189 \x01(\x03R\bdistance\x12&\n" +
 	"\x0earchived_index\x18\x8c\x01 \x01(\x04R\rarchivedIndex\x12 \n" +
 	"\varchive_url\x18\x8d\x01 \x01(\tR\n" +
 	"archiveUrl\x12-\n" +

@@ -765,6 +765,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Distance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Distance))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.MajorityRoundTrip != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MajorityRoundTrip))
 		i--
@@ -2232,6 +2239,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.MajorityRoundTrip != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MajorityRoundTrip))
+	}
+	if m.Distance != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Distance))
 	}
 	if m.HasAcceptedSecrets {
 		n += 3
@@ -4810,6 +4820,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MajorityRoundTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Distance", wireType)
+			}
+			m.Distance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Distance |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9371,6 +9400,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MajorityRoundTrip |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Distance", wireType)
+			}
+			m.Distance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Distance |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

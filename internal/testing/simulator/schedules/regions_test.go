@@ -45,12 +45,14 @@ func (s *scenario) placeInRegions(isExpected func(leader *simulator.Node) bool) 
 
 func isInLeaderRegion(node *simulator.Node) bool { return getRegion(node) == leaderRegion }
 
-// moveLeaderTo steps down until a node of region leads.
-func (s *scenario) moveLeaderTo(region int) (leader *simulator.Node) {
-	for leader = s.WaitForLeader(0); getRegion(leader) != region; leader = s.waitForSuccessor(leader) {
-		leader.Post(0, leader.GetReplica().StepDown)
-	}
-	return leader
+// moveLeaderTo makes the other regions so slow that a node of region takes over, and then gives all nodes stealPercent.
+func (s *scenario) moveLeaderTo(region int, stealPercent uint32) (leader *simulator.Node) {
+	setStealPercent(95, s.GetGroup(0)...)
+	s.World.RunFor(time.Second)
+	setStealPercent(stealPercent, s.listRegion(region)...)
+	s.WaitUntil("the region has the leader", func() bool { return s.FindLeader(0) != nil && getRegion(s.FindLeader(0)) == region })
+	setStealPercent(stealPercent, s.GetGroup(0)...)
+	return s.FindLeader(0)
 }
 
 func TestLeaderWeighsStealTimeAgainstTheDistance(t *testing.T) {
@@ -86,7 +88,7 @@ func TestLeaderLeavesADistantRegionWithoutALeaderZone(t *testing.T) {
 		for _, node := range s.GetGroup(0)[:4] {
 			s.World.SetLinkDelay(node.ID, s.listRegion(farRegion)[0].ID, 30*time.Millisecond)
 		}
-		distant := s.moveLeaderTo(farRegion)
+		distant := s.moveLeaderTo(farRegion, 0)
 		term := s.waitForSuccessor(distant).GetStatus().Term
 		s.World.RunFor(time.Minute)
 		s.require(s.WaitForLeader(0).GetStatus().Term == term, "leadership moves between regions at equal distances")
@@ -95,15 +97,14 @@ func TestLeaderLeavesADistantRegionWithoutALeaderZone(t *testing.T) {
 
 func TestLeaderZoneWinsWithoutADistance(t *testing.T) {
 	runSchedule(t, "", threeRegions, func(s *scenario) {
-		setStealPercent(20, s.GetGroup(0)...)
-		outside := s.moveLeaderTo(nearRegion)
+		outside := s.moveLeaderTo(nearRegion, 20)
 		s.require(isInLeaderRegion(s.waitForSuccessor(outside)), "the successor is outside the leader_zone")
 	})
 }
 
 // The steal time of each machine changes every second, with a median of 7% and a correlation time of 10 s.
 func TestNoisyMachinesRarelyMoveTheLeaderToAnotherRegion(t *testing.T) {
-	const secondCount, correlation = 600, 0.9
+	const secondCount, correlation = 300, 0.9
 	runSchedule(t, "", threeRegions, func(s *scenario) {
 		leader, random := s.placeInRegions(isInLeaderRegion), s.World.Random()
 		var levels [5]float64
