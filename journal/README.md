@@ -8,6 +8,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 ### Format 7
 
 - [Measuring the phases of a resumption](phases-of-a-resumption.md)
+- [One cost for placing a leader](cost-of-a-leader.md)
 - [Intents instead of prepares](intents.md)
 - [Requesting intents: reuse, floors and prediction](requests-for-intents.md)
 - [One population on several players](sharded-load.md)

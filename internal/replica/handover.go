@@ -134,11 +134,8 @@ func (h *handoverPolicy) selectLastingGains(candidates []successor) (lasting []s
 		}
 	}
 	for _, peer := range candidates {
-		period := minNearerPeriod
-		if peer.gain.disk > 0 || peer.gain.lease > 0 {
-			period = minSlowerPeriod
-		}
-		if now-h.lastAdequateTimes[peer.slot] >= period {
+		period, isUrgent := now-h.lastAdequateTimes[peer.slot], peer.gain.disk > 0 || peer.gain.lease > 0
+		if isUrgent && period >= minSlowerPeriod || period >= minNearerPeriod && !h.consensus.IsSendingSnapshot() {
 			lasting = append(lasting, peer)
 		}
 	}

@@ -101,6 +101,7 @@
 //   - The leader's machine, cgroup or address space is short of memory: TestLeaderThatIsShortOfMemoryHandsOver in
 //     endtoend; TestShortageOfMemoryFailsOnlyTasksAboveTheLimit in workerpool.
 //   - The leader's disk is slow: TestLeaderWithSlowDiskHandsOver.
+//   - The group spans regions: TestLeaderWeighsStealTimeAgainstTheDistance, TestReturningRegionLeadsOnlyOnceItHasCaughtUp.
 //   - A disk is full or stalled: TestFullOrStalledDisk; TestFullDisksAcknowledgeNothing in consensus; full-disk-named.
 //   - A burst of resumptions, or a backlog that a new leader inherits: TestBurstDrainsAtTheSpeedOfTheWorkers,
 //     TestCommitsResumeBeforeInheritedWorkIsLoaded, TestGroupWithoutProgressRaisesAlarm.

@@ -173,6 +173,25 @@ func TestReturningRegionLeadsOnlyOnceItHasCaughtUp(t *testing.T) {
 	})
 }
 
+// A new leader would make the follower begin again.
+func TestReturnToTheLeaderZoneAwaitsASnapshotTransfer(t *testing.T) {
+	options := rareSnapshots
+	options.PreferredSlots = threeRegions.PreferredSlots
+	runSchedule(t, "", options, func(s *scenario) {
+		s.writeSnapshots(s.GetGroup(0)...)
+		s.writeSnapshots(s.GetGroup(0)...)
+		leader, follower := s.moveLeaderTo(nearRegion, 0), s.listRegion(leaderRegion)[0]
+		follower.WipeDisk()
+		isReceiving := func() bool { return strings.Contains(follower.GetStatus().Reason, "receiving a snapshot") }
+		s.runUntil("the download has begun", isReceiving)
+		follower.SetDiskDelay(1500 * time.Millisecond)
+		s.World.RunFor(12 * time.Second)
+		s.require(isReceiving() && s.FindLeader(0) == leader, "the download has ended, or node %v has handed over", leader.ID)
+		follower.SetDiskDelay(0)
+		s.require(isInLeaderRegion(s.waitForSuccessor(leader)), "the successor is outside the leader_zone")
+	})
+}
+
 func TestEachHandoverLogsItsReason(t *testing.T) {
 	for reason, causeHandover := range map[string]func(*scenario, *simulator.Node){
 		"the node is stopping": func(_ *scenario, leader *simulator.Node) { leader.Post(0, leader.GetReplica().StepDown) },

@@ -13,6 +13,8 @@ func init() {
 		{bug{"distance-has-no-tolerance", cost, "/100-distanceTolerance", "/100"}, scriptedTest{"replica", "TestBusyLeaderIsNotTakenForADistantOne"}},
 		{bug{"zone-needs-a-distance", cost, "return zoneCost", "return 0"}, scriptedTest{schedules, "TestLeaderZoneWinsWithoutADistance"}},
 		{bug{"lagging-peer-takes-over", policy, "h.lags.hasCaughtUp(slot, h.loop.Now())", "true"}, scriptedTest{schedules, "TestReturningRegionLeadsOnlyOnceItHasCaughtUp"}},
+		{bug{"return-cancels-snapshot", policy, "period >= minNearerPeriod && !h.consensus.IsSendingSnapshot()", "period >= minNearerPeriod"},
+			scriptedTest{schedules, "TestReturnToTheLeaderZoneAwaitsASnapshotTransfer"}},
 		{bug{"handover-omits-its-reason", "replica/replica.go", " ExplainCannotLead: r.checkEligibility,", ""}, scriptedTest{schedules, "TestEachHandoverLogsItsReason"}},
 	})
 }

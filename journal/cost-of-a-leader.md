@@ -1,0 +1,44 @@
+# One cost for placing a leader
+
+## The problem
+
+In an earlier probe on three regions, 12 groups handed over 47 times in 100 s, 22 times to another region. When the leaders' region returned after an outage, the p99 was 1.0 to 1.9 s for 7 s.
+
+[The policy](moving-leadership.md) had two rules that did not know of each other. One left a slow processor for any peer that gained 1 ms, and ignored round trips below 500 ms. The other returned to the
+`leader_zone` as soon as a node there was not slower. Raft also offers the leadership to any follower with the whole log and less than 16 MiB to apply, which can be seconds of work.
+
+## The decision
+
+A handover has one gain: the sum of the differences in processor, disk and distance, as delays per entry. It must exceed 1 ms whatever its cause.
+
+- **Each term counts in favor only beyond its noise, and against in full.** A handover and its reversal therefore lose at least 2 ms together, which a test checks on random costs. That is the hysteresis.
+- **The distance is the round trip to the majority plus that to the `leader_zone`.** A contract has four entries, and four exchanges with that zone: the client, the feed, its own intents, and those of other homes.
+  It is the least round trip of 10 s, because a saturated node answers statuses several milliseconds late and would look distant.
+- **A node outside the zone costs 3 ms more,** so the zone also wins where the round trips are too short to measure.
+- **The cause sets only the reaction time.** A processor's gain is summed over time, as before. A disk needs 2 s and a distance 5 s.
+- **A successor must have kept up with `Apply` for a second.** It keeps up if it has applied what the leader had one tick before the status that it echoes.
+
+| Not built | Why not |
+|---|---|
+| One sum over time for all terms | A disk's gain is hundreds of milliseconds, so a single stall would hand over. Peers on one machine report the same stall up to a second later. |
+| A lag in entries, such as the 256 of readiness | That is 0.75 s of a busy group, and minutes of a quiet one with expensive entries. |
+| Never leaving the `leader_zone` | At 80% steal time an entry takes 40 ms more, and another region only 15. |
+| Returning the groups one after another | Each contract involves three groups, so as many contracts would meet a handover, over a longer time. |
+
+## Results
+
+These come from the simulator, for one group with the regions of that probe: two, two and one node, 12 ms between the first two and 20 ms to the third. Cells have three seeds.
+
+| Schedule | Before | After |
+|---|---|---|
+| 600 s of changing steal time with a median of 7%: handovers | 26, 14, 8 | 11, 6, 5 |
+| Of those, out of the `leader_zone` | 12, 5, 3 | 0, 0, 0 |
+| Seconds outside of it | 133, 45, 18 | 0, 0, 0 |
+| The region returns with 20 s of log, which it applies at 1.7 times the rate of the load: time from its election until it serves | 11 s with 1,482 entries to apply; twice it did not serve within a minute | 14 ms, three times |
+
+The first three rows are the gain of the cost, and the last is that of the rule for the lag: without only that rule, the successor served after 9.6 s. The remaining handovers are between the two nodes of the zone.
+
+I had written a test helper that stepped down until a given region led. A step-down chooses the longest log, so the distant region never did. That choice is unchanged: a leader that stops or fails
+does not consult the cost, and its successor corrects the placement 5 s later.
+
+The stall of 3.6 s after one handover on 48 groups has not recurred in the simulator, and remains unexplained. Each handover now logs its reason.
