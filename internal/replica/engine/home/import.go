@@ -39,6 +39,7 @@ func (s *State) importTransaction(row *exportpb.Transaction) *Transaction {
 	}
 	t := s.createTransaction(row.Number)
 	t.Id, t.Program, t.Deployment, t.Input, t.Record = row.Id, row.Program, row.Deployment, row.Input, row.Record
+	t.ChoiceTimes = slices.Clip(row.ChoiceTimes)
 	t.StartTime, t.Duration, t.HasDefaultDeadline = row.StartTime, row.Deadline-row.StartTime, row.HasDefaultDeadline
 	t.StartDigest, t.UsesFetchIds, t.Runnable = row.StartDigest, row.UsesFetchIds, row.IsRunnable
 	t.OperationCount, t.Participants, t.RejectedOperations = row.OperationCount, row.Participants, row.RejectedOperations
@@ -130,6 +131,7 @@ func (s *State) importFetch(pending *enginepb.PendingOperation, row *exportpb.Pe
 		FirstSendTime: fetch.FirstSendTime, RetryTime: fetch.RetryTime, DecodesReply: fetch.DecodesReply,
 		MayBeProcessed: fetch.GetMayBeProcessed(), HasFailed: fetch.HasFailed, IsReadOnly: fetch.IsReadOnly, WasIdempotent: fetch.WasIdempotent,
 		SendCallId: fetch.SendCallId, KeyHasDigest: fetch.KeyHasDigest, KeyReplacementCount: fetch.KeyReplacementCount,
+		FailureCount: fetch.FailureCount, FailureHttpStatus: fetch.FailureHttpStatus,
 	}
 	if reply := fetch.UnverifiedReply; reply != nil {
 		pending.Fetch.UnverifiedReply = &enginepb.UnverifiedReply{HttpStatus: reply.HttpStatus, Body: reply.Body, Signature: reply.Signature, SignedBody: reply.SignedBody, Headers: reply.Headers}
