@@ -15,7 +15,7 @@ func TestRestoreUndoesNoReportedAbort(t *testing.T) {
 	t.Parallel()
 	archiveDirectory, mountPoint := t.TempDir(), filepath.Join(t.TempDir(), "archive")
 	mountDirectory(t, mountPoint, archiveDirectory)
-	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + mountPoint})
+	d := startPayoutDrill(t, 1, newWitnessedArchive(t, mountPoint))
 	const id = "original"
 	d.startTransaction(id, "pay", id)
 	d.waitForArchive()
@@ -33,6 +33,7 @@ func TestRestoreUndoesNoReportedAbort(t *testing.T) {
 	d.harness, _ = startConfiguredCluster(t, d.config)
 	d.waitForLostLog(0)
 	mountDirectory(t, mountPoint, archiveDirectory)
+	d.waitForArchive() // Until the next upload, a wait for an abort of the cut fails.
 	d.submitJobs(id, id, "replaced")
 	d.resumeAndCheck()
 	d.requireOutcome(id, "cancelled")
@@ -92,7 +93,7 @@ func TestUnmountedArchiveIsNotTakenForAbandoned(t *testing.T) {
 // With one group, an abort ends in the entry that knows it to be archived.
 func TestFollowUpEndsOnlyAfterTheArchiveHasTheAbort(t *testing.T) {
 	t.Parallel()
-	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + t.TempDir()})
+	d := startPayoutDrill(t, 1, startSlowArchive(t))
 	d.requireCommand(true, "", "deploy", buildTestProgram(t, "stages", "").path)
 	for number := range 5 {
 		id := fmt.Sprint("occupant-", number)
