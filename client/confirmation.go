@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/admin/confirmation"
+	"github.com/gendry-freight/reprise/internal/admin/reconcile"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
@@ -26,8 +27,10 @@ type ConfirmationResult struct {
 }
 
 // ConfirmTransactions lets any number of transactions, and their children and follow-ups, send requests and commit after a lossy restore.
-// Pass every ID that you have not seen abort and have not replaced, including those that you have seen commit. A confirmation may precede
-// the repeated start. It has no effect after an exact restore, and fails with [ErrFailedPrecondition] if the cluster was never restored.
+// Pass every ID that you have not seen abort and have not replaced, including those that you have seen commit. Confirm an ID before
+// you repeat its writes, or a later transaction can abort for want of its held commit.
+//
+// The call has no effect after an exact restore, and fails with [ErrFailedPrecondition] if the cluster was never restored.
 //
 // The token must allow cancelling each ID, or starting it with any program. Repeating the call is safe, and is needed after an error.
 func (c *Client) ConfirmTransactions(ctx context.Context, ids ...string) (ConfirmationResult, error) {
@@ -47,12 +50,17 @@ func (c *Client) ReportSourceAborts(ctx context.Context, ids ...string) error {
 	if err := validation.CheckIDs(ids); err != nil {
 		return newError(err, nil)
 	}
-	for batch := range slices.Chunk(ids, confirmation.MaxIDCount) {
-		if err := (restoredCluster{c}).UpdateGroups(ctx, &reprisev1.UpdateRestoreRequest{AbortedIds: batch}); err != nil {
-			return err
+	_, err := runRestoreCall(ctx, c, func(ctx context.Context, cluster reconcile.Cluster) (struct{}, error) {
+		statuses, err := reconcile.GetStatuses(ctx, cluster)
+		err = cmp.Or(err, reconcile.CheckConfirmationSupport(statuses)) // A bridge would ignore the IDs.
+		for batch := range slices.Chunk(ids, confirmation.MaxIDCount) {
+			if err == nil {
+				err = cluster.UpdateGroups(ctx, &reprisev1.UpdateRestoreRequest{AbortedIds: batch})
+			}
 		}
-	}
-	return nil
+		return struct{}{}, err
+	})
+	return err
 }
 
 func (c *Client) confirmTransactions(ctx context.Context, ids []string, undoesAborts bool) (result ConfirmationResult, _ error) {

@@ -25,6 +25,8 @@ A transaction that the source may have run neither sends nor commits until its I
 
 A parent that has prepared at the cut has reserved its children's IDs, which the restore marks. If it were confirmed and committed at once, those children would stay unconfirmed. So such a parent always prepares again.
 
+The procedure confirms before the clients repeat their writes. In the other order a held deposit lets the contract that needs it abort, because an abort needs no confirmation.
+
 A held commit first let its deadline pass without an abort. The next stage then aborted at once, so the hold now suspends the deadline, as that of a request does.
 
 An exact restore had aborted a transaction whose cut has a claim and a pending cancellation, although the source may have committed with the reply. It now holds that request for the operator.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/admin/confirmation"
+	"github.com/gendry-freight/reprise/internal/admin/reconcile"
 )
 
 const confirmHelp = `Let transactions send requests and commit after a lossy restore.
@@ -21,7 +22,8 @@ The source cluster may have aborted a transaction after the cut, and its client 
 of the cut, and none that starts before 'reprise restore resume', sends or commits until its ID is confirmed.
 
 Confirm every ID that its client has not seen abort and has not replaced, including those that it has seen commit.
-Children and follow-ups inherit the confirmation. A confirmation may precede the repeated start, and is safe to repeat.
+Children and follow-ups inherit the confirmation. Confirm before the clients repeat their writes, or a transaction can
+abort because an earlier one has not committed. The command is safe to repeat.
 
 FILE has one ID per line, and may be - for the standard input. Write an ID as a JSON string if it contains a
 comma, a semicolon or a tab, begins with a quotation mark, or begins or ends with white space.
@@ -60,6 +62,12 @@ func readIDFile(command *cobra.Command, path string) (ids []string, err error) {
 	return ids, nil
 }
 
+// checkConfirmationSupport ignores a failure to get the status, because a token that may confirm need not allow that.
+func checkConfirmationSupport(ctx context.Context, cluster *client.Client) error {
+	statuses, _ := cluster.GetRestoreStatus(ctx)
+	return reconcile.CheckConfirmationSupport(statuses)
+}
+
 func newRestoreConfirmCommand() *cobra.Command {
 	var flags clusterFlags
 	var path, abortedPath string
@@ -85,7 +93,11 @@ func newRestoreConfirmCommand() *cobra.Command {
 				}
 			}
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
-				if err := cluster.ReportSourceAborts(ctx, abortedIDs...); err != nil {
+				err := checkConfirmationSupport(ctx, cluster)
+				if err == nil && len(abortedIDs) > 0 {
+					err = cluster.ReportSourceAborts(ctx, abortedIDs...)
+				}
+				if err != nil {
 					return err
 				}
 				confirmIDs := cluster.ConfirmTransactions
@@ -133,6 +145,9 @@ func newRestoreUnconfirmedCommand() *cobra.Command {
 		Use: "unconfirmed", Short: "List the open transactions that await 'restore confirm', one ID per line", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
+				if err := checkConfirmationSupport(ctx, cluster); err != nil {
+					return err
+				}
 				output := bufio.NewWriter(command.OutOrStdout())
 				for id, err := range cluster.ListUnconfirmedTransactions(ctx) {
 					if err != nil {

@@ -167,7 +167,8 @@ func printRestoreSteps(output io.Writer, summary restore.Summary) {
 			summary.AbortCount)
 	}
 	if summary.LossCause != "" {
-		fmt.Fprintln(output, "No transaction sends or commits until its ID is confirmed. List every ID that its client has not seen abort or replaced, and run:\n"+
+		fmt.Fprintln(output, "No transaction sends or commits until its ID is confirmed. Before the clients repeat their writes, list every ID\n"+
+			"that they have not seen abort or replaced, and run:\n"+
 			"  reprise restore confirm --file FILE")
 	}
 	listStart := summary.ListStartTime.Format(time.RFC3339)

@@ -67,6 +67,14 @@ func Book(ctx context.Context, cluster Cluster, endpoint string, processed []Pro
 	return r.Result, err
 }
 
+// CheckConfirmationSupport fails if statuses are those of a cluster that a bridge runs.
+func CheckConfirmationSupport(statuses []*reprisev1.RestoreStatus) error {
+	if len(statuses) > 0 && statuses[0].UnconfirmedCount == nil {
+		return reprisev1.NewError(rpc.FailedPrecondition, "the cluster has format version 6; run 'reprise cluster upgrade' first, or finish its restore with reprise-format6")
+	}
+	return nil
+}
+
 func (r *release) runSteps(ctx context.Context, processed []ProcessedRequest) error {
 	list, err := validateList(processed)
 	if err != nil {
@@ -77,8 +85,8 @@ func (r *release) runSteps(ctx context.Context, processed []ProcessedRequest) er
 		return err
 	}
 	// A bridge would send the requests that its own command holds because of their deadlines.
-	if statuses[0].UnconfirmedCount == nil {
-		return reprisev1.NewError(rpc.FailedPrecondition, "the cluster has format version 6; run 'reprise cluster upgrade' first, or release it with reprise-format6")
+	if err := CheckConfirmationSupport(statuses); err != nil {
+		return err
 	}
 	heldEndpoints := ListHeldEndpoints(statuses)
 	isHeld := slices.ContainsFunc(heldEndpoints, func(held *reprisev1.HeldEndpoint) bool { return held.Name == r.endpoint })
