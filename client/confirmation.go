@@ -28,7 +28,7 @@ type ConfirmationResult struct {
 
 // ConfirmTransactions lets any number of transactions, and their children and follow-ups, send requests and commit after a lossy restore.
 // Pass every ID that you have not seen abort and have not replaced, including those that you have seen commit. Confirm an ID before
-// you repeat its writes, or a later transaction can abort for want of its held commit.
+// you repeat its writes, or a later transaction can abort while that commit is held.
 //
 // The call has no effect after an exact restore, and fails with [ErrFailedPrecondition] if the cluster was never restored.
 //

@@ -198,7 +198,7 @@ func verifyBackup(w *workspace, stored *manifest) {
 	w.runOnStoredData(w.formatVersion, "backup", "verify", backupName)
 	w.runOnStoredData(w.formatVersion, "restore", "dev", backupName, "--data-dir", restoredName)
 	cluster := w.startCluster(restoredName, priceAtOpening, 365*24*time.Hour) // That exceeds the backup's age.
-	if w.formatVersion >= formatversion.Previous { // The bridge's restore has no confirmations.
+	if w.formatVersion >= formatversion.Previous {                            // The bridge's restore has no confirmations.
 		cluster.confirmAll()
 	}
 	w.runReprise("restore", "resume", cluster.getAddressFlag())
