@@ -1,6 +1,7 @@
 package disasters
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -208,8 +209,15 @@ func TestFollowUpInheritsTheConfirmationOfItsParent(t *testing.T) {
 
 // The backup follows each round of a parent's commit, so it has the child unprepared, reserved, scheduled and open.
 func TestChildIsUnconfirmedExactlyIfItsParentHasCommittedInTheCut(t *testing.T) {
+	// A round applies the groups in order, so a message to a higher group arrives within the round.
+	checkChildInEachCut(t, 1)
+	checkChildInEachCut(t, -1)
+}
+
+// checkChildInEachCut takes the result of comparing the parent's home with the child's.
+func checkChildInEachCut(t *testing.T, homeOrder int) {
 	source, parentID := newOrderCluster(t, true), "parent"
-	for keyspace.GetHome(parentID, groupCount) <= keyspace.GetHome(parentID+"-child", groupCount) {
+	for cmp.Compare(keyspace.GetHome(parentID, groupCount), keyspace.GetHome(parentID+"-child", groupCount)) != homeOrder {
 		parentID += "x"
 	}
 	childID := parentID + "-child"
