@@ -37,11 +37,11 @@ A cluster of format 6 has no confirmations. Its conversion marks every transacti
 
 ## Cost
 
-
+- `TestMeasureConfirmations`, once each with five nodes on four cores that other tests shared: 19 s for 1 million suspended transactions, and 111 s for 3 million. None had a descendant, and there was no archive.
 - A lossy restore, and a rehearsal, commit nothing until the clients have listed their work. An operator who confirms everything gets the old behavior, without its holds by deadlines.
 - An unconfirmed ID takes 24 bytes and its index on each replica. A cluster that was never restored compares one pointer at each commit and start.
 - A transaction that reaches its commit before its confirmation prepares and runs twice.
 - An archive in a directory needs a second store for exact restores.
 
 **Tests.** `TestLossyRestoreRunsOnlyConfirmedTransactions`, `TestUpgradeDuringALossyRestoreMakesItsTransactionsUnconfirmed` and `TestDirectoryWithoutAWitnessIsRestoredAsLossy` use real processes.
-`TestRandomAbortsAfterABackupPayEachJobOnce` and the other tests of `disasters/confirmation_test.go` catch nine planted bugs.
+`TestRandomAbortsAfterABackupPayEachJobOnce` and the other tests of `disasters/confirmation_test.go` catch eleven planted bugs.
