@@ -718,4 +718,5 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 
 - [An abort is shown only once its home's log is archived](abort-waits-for-its-own-log.md)
 - [After a lossy restore, a transaction waits for its confirmation](confirmations-after-a-lossy-restore.md)
+- [An independent check of aborts, confirmations and the upgrade](check-of-restores-and-upgrades.md)
 - [Fragments in statfs, and missing names on NFS](file-system-semantics.md)
