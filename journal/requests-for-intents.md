@@ -45,7 +45,7 @@ A test had a correct program that loops only on such a reply. Its 640 transactio
 | A counter that nothing has needed for 50 ms is overdue. The needed intents below it are renewed, and the floor follows their answer. | A floor is one number, so one hot counter or slow replay would otherwise keep all later intents alive. |
 | A hot counter that has been idle for 25 ms is renewed, and ends only after that answer. | The top carrier pauses for 50 ms in a given home every few seconds. A fixed timeout would lose its intent early in any outage. |
 | Every ID is overdue after 100 to 200 ms. | See the second failure below. |
-| A decision prepares after a refusal, or 400 ms after an unanswered request. | The wait then becomes replicated state, which the outbox limits bound. An expired request is not repeated for the decision, so a slow owner causes no livelock. |
+| A decision prepares after a refusal, or after a timeout of 0.4 to 2 s. | The wait then becomes replicated state, which the outbox limits bound. An expired request is not repeated for the decision, so a slow owner causes no livelock. |
 
 ## Failures
 
@@ -53,6 +53,10 @@ A test had a correct program that loops only on such a reply. Its 640 transactio
    and the new ones were not listed. Each such entry delayed the hashes by a round trip. The test of serial rounds missed it, because all its contracts paid one hot counter. It now pays one each.
 2. **A large credit waited for 16 s on a hot counter.** Its owner suspends the renewals, but a counter in constant use was never renewed.
 3. **A request that waited for its repetition took further addresses.** The answer to its first copy then granted them without a row. A review found this before any test did.
+4. **A fixed timeout of 400 ms made slow owners slower.** With round trips of 250 ms a credit took 2.6 s instead of the 2.0 s of format 6, because it prepared after the timeout.
+   The timeout is now twice the owner's last delay, and at least four times that of the home's own entries. The first request of a term to an owner with a slow disk can still prepare.
+
+One difference is unexplained. When one arrival woke 288,000 contracts, 15 nodes reached 9.1 instead of 5.9 GiB, and finished in 12 instead of 28 s. That is one run of each build, without a heap profile.
 
 ## Not done: an early fetch, and an early replay
 

@@ -62,7 +62,7 @@ func (r *Requester) queueDecision(decision *enginepb.Decision, rowBytes int) {
 	r.Proposals.AddRow(decision.Transaction, rowBytes)
 }
 
-// expireTransactions leaves a waiting decision to answerTimeout.
+// expireTransactions leaves a waiting decision to the timeout of its request.
 func (r *Requester) expireTransactions(now time.Duration) {
 	for ; r.expiryQueue.Len() > 0; r.expiryQueue.Pop() {
 		if t := r.expiryQueue.Peek(); r.transactions[t.number] == t {

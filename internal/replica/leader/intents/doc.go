@@ -16,7 +16,7 @@
 //  4. The floor passes every requested ID, answered or not, unless a transaction or a hot counter needs it. An intent that is
 //     unused for reuseTimeout ends after at most two more answers of its owner. The first entry of a term ends all earlier ones.
 //  5. A hot counter keeps its intent while the owner is silent, so that its payments commit during an outage of that group.
-//  6. No decision waits for longer than answerTimeout and a tick. Without transactions, nothing is sent or logged.
+//  6. No decision waits for longer than maxAnswerTimeout and a tick. Without transactions, nothing is sent or logged.
 //
 // Safety rests on 1 and 2. Apply checks the IDs against the floors again, so a violation of 3 only causes a prepare.
 package intents

@@ -1,6 +1,7 @@
 package intents
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,8 +16,8 @@ const (
 	probeDelay = reuseTimeout / 2
 	// Every ID is overdue after one to two agingInterval, so that an owner can refuse the renewal of a hot counter.
 	agingInterval = 100 * time.Millisecond
-	// answerTimeout is the age at which an unanswered request counts as refused.
-	answerTimeout = 400 * time.Millisecond
+	// These bound the age at which an unanswered request counts as refused.
+	minAnswerTimeout, maxAnswerTimeout = 400 * time.Millisecond, 2 * time.Second
 
 	// The limits apply to each owner. A transaction that would exceed one prepares.
 	maxCounters           = 1 << 15
@@ -42,6 +43,10 @@ type owner struct {
 	sentCount  int
 	// open is the last of them if it has never been sent, or nil. An answer would also grant an address that is added later.
 	open *request
+	// answerDelay is the time that the last answer has taken. A late one counts if it belongs to firstExpired, which is the oldest
+	// request that has timed out since the answer before, or nil.
+	answerDelay  time.Duration
+	firstExpired *request
 	// waiters holds the transactions whose decision waits for an answer of the group.
 	waiters []*transaction
 
@@ -144,13 +149,19 @@ func (o *owner) takeUnsentRequests() (messages []*enginepb.IntentRequest) {
 	return messages
 }
 
-// recordAnswer ignores a duplicate, and an answer that follows its timeout or belongs to an earlier term.
-func (o *owner) recordAnswer(answer *enginepb.IntentAnswer) {
+// recordAnswer grants nothing for a duplicate, or for an answer that follows its timeout or belongs to an earlier term.
+func (o *owner) recordAnswer(answer *enginepb.IntentAnswer, now time.Duration) {
+	if o.firstExpired != nil && o.firstExpired.message.Id == answer.Id {
+		o.answerDelay = now - o.firstExpired.sendTime
+	}
+	o.firstExpired = nil
 	position := slices.IndexFunc(o.unanswered, func(r *request) bool { return r.message.Id == answer.Id })
 	if position < 0 {
 		return
 	}
-	for index, c := range o.removeRequest(position).counters {
+	answered := o.removeRequest(position)
+	o.answerDelay = now - answered.sendTime
+	for index, c := range answered.counters {
 		_, isRefused := slices.BinarySearch(answer.RefusedIndexes, uint32(index))
 		if c.requestedID != answer.Id {
 			continue
@@ -177,10 +188,13 @@ func (o *owner) removeRequest(position int) (removed *request) {
 	return removed
 }
 
-// expireRequests reports whether a request has reached answerTimeout.
-func (o *owner) expireRequests(now time.Duration) (hasExpired bool) {
+// expireRequests reports whether a request has timed out. A prepare would be no faster in an owner that is merely slow or distant,
+// so the timeout is twice its last delay, and at least twice minDelay.
+func (o *owner) expireRequests(now, minDelay time.Duration) (hasExpired bool) {
+	answerTimeout := min(max(minAnswerTimeout, 2*o.answerDelay, 2*minDelay), maxAnswerTimeout)
 	for len(o.unanswered) > 0 && now-o.unanswered[0].sendTime >= answerTimeout {
 		expired := o.removeRequest(0)
+		o.firstExpired = cmp.Or(o.firstExpired, expired)
 		for _, c := range expired.counters {
 			if c.requestedID == expired.message.Id {
 				c.isPending, c.isSilent = false, true

@@ -103,7 +103,7 @@ func (r *Requester) ReceiveFrame(group int, frame *peerpb.Frame, mayHaveLostRequ
 	}
 	o := r.owners[group]
 	for _, answer := range frame.IntentAnswers {
-		o.recordAnswer(answer)
+		o.recordAnswer(answer, r.Loop.Now())
 	}
 	if mayHaveLostRequests {
 		o.sentCount = 0
@@ -115,7 +115,8 @@ func (r *Requester) ReceiveFrame(group int, frame *peerpb.Frame, mayHaveLostRequ
 func (r *Requester) HandleTick(now time.Duration) {
 	r.expireTransactions(now)
 	for _, o := range r.owners {
-		if o.expireRequests(now) {
+		// An answer takes two round trips and an fsync, and an entry of this group one of each.
+		if o.expireRequests(now, 2*r.Proposals.GetReplicationDelay()) {
 			r.ProbeGroup(o.group)
 			r.resumeWaiters(o)
 		}

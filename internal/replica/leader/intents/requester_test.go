@@ -158,11 +158,11 @@ func TestRandomEventsKeepTheInvariants(t *testing.T) {
 				checkOutputs()
 			}
 		}
-		for range answerTimeout / tickInterval {
+		for range maxAnswerTimeout / tickInterval {
 			f.runTick()
 			checkOutputs()
 		}
-		f.require(waitingCount == 0, "seed %d: %d decisions outlast answerTimeout", seed, waitingCount)
+		f.require(waitingCount == 0, "seed %d: %d decisions outlast maxAnswerTimeout", seed, waitingCount)
 		for range 2 * attestationTimeout / tickInterval {
 			for ; len(inTransit) > 0; inTransit = inTransit[1:] {
 				answerRequest(inTransit[0])

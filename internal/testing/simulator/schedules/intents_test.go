@@ -304,3 +304,25 @@ func TestAnswerFromALaterEpochMakesItsHomeCut(t *testing.T) {
 		s.waitForCheckpoints(backup)
 	})
 }
+
+// A prepare after the timeout would add its own rounds to that wait.
+func TestSlowOrDistantOwnerCausesNoLastingPrepares(t *testing.T) {
+	for name, test := range map[string]struct {
+		roundTrip, logDelay time.Duration
+		maxFallbackCount    int
+	}{"distant": {250 * time.Millisecond, 0, 0}, "slow": {0, 450 * time.Millisecond, 1}} {
+		runSchedule(t, name, threeGroups, func(s *scenario) {
+			s.setRoundTrips(test.roundTrip)
+			for _, node := range s.GetGroup(payeeGroup) {
+				node.SetLogDelay(test.logDelay)
+			}
+			s.World.RunFor(3 * time.Second)
+			for range 5 {
+				s.requireOutcome(s.startAtLeader(s.newCredit()), committed)
+			}
+			count := s.Checker.GetEventCount("prepare instead of intents")
+			s.require(count <= test.maxFallbackCount, "%d of 5 transactions have prepared, expected at most %d", count, test.maxFallbackCount)
+			s.setLogDelays(0)
+		})
+	}
+}

@@ -39,6 +39,8 @@ func init() {
 			scriptedTest{}},
 		{bug{"decision-never-times-out", owner, "now-o.unanswered[0].sendTime >= answerTimeout", "false"},
 			scriptedTest{schedules, "TestDecisionThatWaitsForOneOwnerPreparesAfterItsTimeout"}},
+		{bug{"answer-timeout-is-fixed", owner, "max(minAnswerTimeout, 2*o.answerDelay, 2*minDelay)", "minAnswerTimeout"},
+			scriptedTest{schedules, "TestSlowOrDistantOwnerCausesNoLastingPrepares"}},
 		{bug{"request-is-not-repeated", requester, "o.sentCount = 0", ""}, scriptedTest{schedules, "TestRequestIsRepeatedToTheOwnersNextLeader"}},
 
 		// Intents end.
