@@ -23,7 +23,12 @@ The simulator had shown a gain, but its load had equal clocks. Neither the offse
 | Up to 30 ms, and the top carrier's leader is paused for 60% of the time | Fastest time | 23.4 | 44.4 | 0.70 | 27% |
 
 Skew nearly doubles the median, and 5 ms suffice for half of that. The second hypothesis was not reproduced: no answer was truncated in any run, also with `-load.paused-share 0.6`. The limit is unchanged.
-The real median was three times the expected one, so skew may not explain all of it. `reprise_read_events_total` now counts each cause on real nodes.
+
+A later run on 12 real groups found offsets between -40 and +12 ms. On the same machines, two phases took 70 ms at the median and 131 ms at p90, and one pass with the fastest time took 43 and 93 ms.
+`reprise_read_events_total` counted 6,539 reads, 970 repetitions by a coordinator, 17,647 sessions, 3,900 further passes, 348 replaced views and no truncated answer.
+
+That is still 0.6 further passes per read, like the simulator with a paused leader. A lead of 12 ms instead of 4 (and a bound of 18 instead of 10) did not lower it there: with `D` = 600ms it went from 0.66 to 0.73,
+and without that leader's pauses from 0.24 to 0.23. The probable cause is that later reads raise a home's clock before a delayed request reaches it, which no common lead prevents.
 
 ## Design
 
