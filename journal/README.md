@@ -7,9 +7,11 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 ### Format 7
 
+- [The time of the tests, and tests that failed under load](test-time.md)
 - [Opening format version 7: one previous format, and resized clusters](format-version-7.md)
 - [The pause of an upgrade: calls wait, and the bridge is a child process](upgrade-pause.md)
 - [Measuring the phases of a resumption](phases-of-a-resumption.md)
+- [One cost for placing a leader](cost-of-a-leader.md)
 - [Intents instead of prepares](intents.md)
 - [Requesting intents: reuse, floors and prediction](requests-for-intents.md)
 - [One population on several players](sharded-load.md)
@@ -19,6 +21,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [Reads and clock skew](reads-and-clock-skew.md)
 - [Comparing engines by replay](replay-oracle.md)
 - [Checking intents and one-pass reads on real processes](counter-check.md)
+- [A second check of intents and one-pass reads, at their limits](limits-of-intents.md)
 - [The leader's own hash in its entry: refuted](leader-hash.md)
 - [Where the time goes with intents](time-with-intents.md)
 
