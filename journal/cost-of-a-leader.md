@@ -38,6 +38,9 @@ These come from the simulator, for one group with the regions of that probe: two
 
 The first three rows are the gain of the cost, and the last is that of the rule for the lag: without only that rule, the successor served after 9.6 s. The remaining handovers are between the two nodes of the zone.
 
+An independent test on real processes found that a node without a link to the `leader_zone` looked nearest, because its distance lacked that round trip. It took the leadership and kept it.
+Distances are now compared only if both have that term or both lack it, and the missing link costs another 3 ms.
+
 I had written a test helper that stepped down until a given region led. A step-down chooses the longest log, so the distant region never did. That choice is unchanged: a leader that stops or fails
 does not consult the cost, and its successor corrects the placement 5 s later.
 

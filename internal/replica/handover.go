@@ -79,9 +79,10 @@ func (h *handoverPolicy) setStealPercent(percent uint32) {
 
 func (h *handoverPolicy) getOwnCost() leaderCost {
 	shortest, latest := h.consensus.GetWriteDurations()
+	distance, reachesZone := h.statuses.getDistance(h.isPreferred)
 	return leaderCost{
 		processorDelay: processorDelay{h.stealPercent, h.consensus.GetWakeDelay()}, shortestWriteDuration: shortest, latestWriteDuration: latest,
-		majorityRoundTrip: h.statuses.getMajorityRoundTrip(), distance: h.statuses.getDistance(h.isPreferred), isPreferred: h.isPreferred,
+		majorityRoundTrip: h.statuses.getMajorityRoundTrip(), distance: distance, reachesZone: reachesZone, isPreferred: h.isPreferred,
 	}
 }
 

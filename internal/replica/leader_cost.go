@@ -17,7 +17,8 @@ const (
 	// measures longer round trips than an idle one.
 	distancePercent   = 125
 	distanceTolerance = 2 * time.Millisecond
-	// zoneCost is charged outside the leader_zone, which thus wins among equal machines at any distance.
+	// zoneCost is charged outside the leader_zone, which thus wins among equal machines at any distance. It is charged again
+	// without a link to that zone.
 	zoneCost = 3 * handoverMargin
 	// minMajorityRoundTrip is below the round trip at which a lease expires before its renewal arrives. A leader without a
 	// lease sends no request at all, so leaseCost outweighs every other cost.
@@ -33,7 +34,7 @@ type leaderCost struct {
 	shortestWriteDuration, latestWriteDuration time.Duration
 	// majorityRoundTrip and distance are the results of the peerStatuses' methods.
 	majorityRoundTrip, distance time.Duration
-	isPreferred                 bool
+	isPreferred, reachesZone    bool
 }
 
 func newLeaderCost(status *peerpb.Status) leaderCost {
@@ -41,6 +42,7 @@ func newLeaderCost(status *peerpb.Status) leaderCost {
 		processorDelay:        processorDelay{status.StealPercent, time.Duration(status.WakeDelay)},
 		shortestWriteDuration: time.Duration(status.ShortestWriteDuration), latestWriteDuration: time.Duration(status.LatestWriteDuration),
 		majorityRoundTrip: time.Duration(status.MajorityRoundTrip), distance: time.Duration(status.Distance), isPreferred: status.IsPreferredLeader,
+		reachesZone: status.ReachesLeaderZone,
 	}
 }
 
@@ -48,6 +50,7 @@ func (c leaderCost) fillStatus(status *peerpb.Status) {
 	status.StealPercent, status.WakeDelay = c.stealPercent, int64(c.wakeDelay)
 	status.ShortestWriteDuration, status.LatestWriteDuration = int64(c.shortestWriteDuration), int64(c.latestWriteDuration)
 	status.MajorityRoundTrip, status.Distance, status.IsPreferredLeader = int64(c.majorityRoundTrip), int64(c.distance), c.isPreferred
+	status.ReachesLeaderZone = c.reachesZone
 }
 
 // handoverGain is by how much sooner each entry would commit under another leader, by cause. A term may be negative.
@@ -61,7 +64,7 @@ type handoverGain struct {
 func (c leaderCost) estimateHandoverGain(peer leaderCost) (gain handoverGain) {
 	gain.processor = c.estimateExcess(peer.processorDelay) - peer.estimateExcess(c.processorDelay)
 	gain.disk = c.getDiskExcess(peer) - max(0, peer.shortestWriteDuration-c.latestWriteDuration)
-	if c.distance > 0 && peer.distance > 0 {
+	if c.distance > 0 && peer.distance > 0 && c.reachesZone == peer.reachesZone {
 		gain.distance = max(0, c.distance-peer.distance*distancePercent/100-distanceTolerance) - max(0, peer.distance-c.distance)
 	}
 	gain.distance += c.getZoneCost() - peer.getZoneCost()
@@ -77,10 +80,13 @@ func (c leaderCost) getDiskExcess(other leaderCost) time.Duration {
 }
 
 func (c leaderCost) getZoneCost() time.Duration {
-	if c.isPreferred {
+	switch {
+	case c.isPreferred:
 		return 0
+	case c.reachesZone:
+		return zoneCost
 	}
-	return zoneCost
+	return 2 * zoneCost
 }
 
 func (c leaderCost) getLeaseExcess(other leaderCost) time.Duration {

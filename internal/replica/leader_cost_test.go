@@ -12,7 +12,7 @@ func TestOfTwoReplicasAtMostOneGainsByAHandover(t *testing.T) {
 	drawCost := func() leaderCost {
 		return leaderCost{
 			processorDelay: processorDelay{random.Uint32N(101), drawDuration()}, shortestWriteDuration: drawDuration(), latestWriteDuration: drawDuration(),
-			majorityRoundTrip: drawDuration(), distance: drawDuration(), isPreferred: random.IntN(2) == 0,
+			majorityRoundTrip: drawDuration(), distance: drawDuration(), isPreferred: random.IntN(2) == 0, reachesZone: random.IntN(2) == 0,
 		}
 	}
 	for range 100_000 {

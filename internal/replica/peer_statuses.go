@@ -172,11 +172,12 @@ func (s *peerStatuses) getMajorityRoundTrip() time.Duration {
 
 // getDistance returns the round trips that a leader here would add to each entry, or zero if they are not known. One is that to a
 // majority. The other is that to the leader_zone: the four entries of a transaction share four exchanges with the clients, the
-// endpoints and the other leaders there. isPreferred means that this replica is in that zone.
-func (s *peerStatuses) getDistance(isPreferred bool) time.Duration {
-	distance := s.findMajorityRoundTrip((*roundTripEstimate).getDistance)
+// endpoints and the other leaders there. isPreferred means that this replica is in that zone. The second round trip
+// is omitted unless reachesZone is set.
+func (s *peerStatuses) getDistance(isPreferred bool) (distance time.Duration, reachesZone bool) {
+	distance = s.findMajorityRoundTrip((*roundTripEstimate).getDistance)
 	if isPreferred || distance == 0 {
-		return distance
+		return distance, isPreferred
 	}
 	var zoneRoundTrips []time.Duration
 	for slot := range s.peers {
@@ -185,9 +186,9 @@ func (s *peerStatuses) getDistance(isPreferred bool) time.Duration {
 		}
 	}
 	if len(zoneRoundTrips) == 0 {
-		return distance
+		return distance, false
 	}
-	return distance + slices.Min(zoneRoundTrips)
+	return distance + slices.Min(zoneRoundTrips), true
 }
 
 func (s *peerStatuses) findMajorityRoundTrip(getRoundTrip func(*roundTripEstimate) time.Duration) time.Duration {

@@ -618,6 +618,8 @@ type Status struct {
 	MajorityRoundTrip int64 `protobuf:"varint,56,opt,name=majority_round_trip,json=majorityRoundTrip,proto3" json:"majority_round_trip,omitempty"`
 	// The sum of the sender's least recent round trips to a majority and to the leader_zone, in nanoseconds, or zero if it is not known.
 	Distance int64 `protobuf:"varint,57,opt,name=distance,proto3" json:"distance,omitempty"`
+	// The sender is in the leader_zone or hears from a node there. Otherwise distance has only the round trip to a majority.
+	ReachesLeaderZone bool `protobuf:"varint,58,opt,name=reaches_leader_zone,json=reachesLeaderZone,proto3" json:"reaches_leader_zone,omitempty"`
 	// The last entry that the sender knows to be in the archive of archive_url.
 	ArchivedIndex uint64 `protobuf:"varint,140,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
 	ArchiveUrl    string `protobuf:"bytes,141,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
@@ -828,6 +830,13 @@ func (x *Status) GetDistance() int64 {
 		return x.Distance
 	}
 	return 0
+}
+
+func (x *Status) GetReachesLeaderZone() bool {
+	if x != nil {
+		return x.ReachesLeaderZone
+	}
+	return false
 }
 
 func (x *Status) GetArchivedIndex() uint64 {
@@ -1989,8 +1998,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"ping_round\x18\x0e \x01(\x04R\tpingRound\x12!\n" +
 	"\fechoed_round\x18\x0f \x01(\x04R\vechoedRound\x124\n" +
-	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\xd3\n" +
-	"\n" +
+	"\x16received_segment_count\x18\x10 \x01(\x04R\x14receivedSegmentCount\"\x83\v\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -2017,7 +2025,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\bstopping\x186 \x01(\bR\bstopping\x12%\n" +
 	"\x0erequired_slots\x187 \x01(\rR\rrequiredSlots\x12.\n" +
 	"\x13majority_round_trip\x188 \x01(\x03R\x11majorityRoundTrip\x12\x1a\n" +
-	"\bdistance\x189 \x01(\x03R\bdistance\x12&\n" +
+	"\bdistance\x189 \x01(\x03R\bdistance\x12.\n" +
+	"\x13reaches_leader_zone\x18: \x01(\bR\x11reachesLeaderZone\x12&\n" +
 	"\x0earchived_index\x18\x8c\x01 \x01(\x04R\rarchivedIndex\x12 \n" +
 	"\varchive_url\x18\x8d\x01 \x01(\tR\n" +
 	"archiveUrl\x12-\n" +

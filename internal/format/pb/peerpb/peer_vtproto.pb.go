@@ -772,6 +772,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ReachesLeaderZone {
+		i--
+		if m.ReachesLeaderZone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Distance != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Distance))
 		i--
@@ -2257,6 +2269,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.Distance != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Distance))
+	}
+	if m.ReachesLeaderZone {
+		n += 3
 	}
 	if m.HasAcceptedSecrets {
 		n += 3
@@ -4880,6 +4895,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachesLeaderZone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReachesLeaderZone = bool(v != 0)
 		case 72:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasAcceptedSecrets", wireType)
@@ -9498,6 +9533,26 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachesLeaderZone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReachesLeaderZone = bool(v != 0)
 		case 72:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasAcceptedSecrets", wireType)

@@ -95,6 +95,28 @@ func TestLeaderLeavesADistantRegionWithoutALeaderZone(t *testing.T) {
 	})
 }
 
+// The zone returns with its links to the far region blocked. That region is near the second one, and measures no round trip to the zone.
+func TestNodeWithoutALinkToTheLeaderZoneDoesNotLead(t *testing.T) {
+	for name, firstRegion := range map[string]int{"it follows": nearRegion, "it leads": farRegion} {
+		runSchedule(t, name, threeRegions, func(s *scenario) {
+			zone, cutOff := s.listRegion(leaderRegion), s.listRegion(farRegion)[0]
+			for _, from := range zone {
+				for _, to := range s.GetGroup(0)[len(zone):] {
+					s.World.SetLinkDelay(from.ID, to.ID, 15*time.Millisecond)
+					s.World.SetLinkDelay(to.ID, from.ID, 15*time.Millisecond)
+				}
+			}
+			leader := s.moveLeaderTo(firstRegion, 0)
+			s.World.Partition(listIDs(zone...), listIDs(cutOff))
+			s.WaitUntil("the leader is in its zone", func() bool {
+				present := s.FindLeader(0)
+				s.require(present != cutOff || leader == cutOff, "node %v has taken the leadership", cutOff.ID)
+				return present != nil && isInLeaderRegion(present)
+			})
+		})
+	}
+}
+
 func TestLeaderZoneWinsWithoutADistance(t *testing.T) {
 	runSchedule(t, "", threeRegions, func(s *scenario) {
 		outside := s.moveLeaderTo(nearRegion, 20)
@@ -203,7 +225,9 @@ func TestEachHandoverLogsItsReason(t *testing.T) {
 		},
 	} {
 		var log bytes.Buffer
-		runSchedule(t, reason, simulator.Options{LogOutput: &log}, func(s *scenario) {
+		// The parallel seeds of runSchedule would share the log.
+		result := simulator.Run(simulator.Options{LogOutput: &log}, func(c *simulator.Cluster) {
+			s := &scenario{Cluster: c, t: t}
 			leader := s.waitForSettledLeader()
 			setStealPercent(0, s.GetGroup(0)...)
 			s.World.RunFor(5 * time.Second)
@@ -215,5 +239,8 @@ func TestEachHandoverLogsItsReason(t *testing.T) {
 			s.require(strings.Contains(line, reason), "the handover logs %q, expected the reason %q", line, reason)
 			leader.GetReplica().SetCertificateExpiry(leader.GetWallTime().Add(1000 * time.Hour))
 		})
+		if result.Violation != nil {
+			t.Errorf("%s: %v", reason, result.Violation)
+		}
 	}
 }
