@@ -44,4 +44,12 @@ Distances are now compared only if both have that term or both lack it, and the 
 I had written a test helper that stepped down until a given region led. A step-down chooses the longest log, so the distant region never did. That choice is unchanged: a leader that stops or fails
 does not consult the cost, and its successor corrects the placement 5 s later.
 
+## What remains
+
+An independent test on real processes, with round trips of 10 ms and one node in the zone, found two weaknesses. Each is one run.
+
+- **A throttled leader can stay in the zone.** One that ran for 10 of every 50 ms led for all 40 s, and a commit with a read took up to 491 instead of 130 ms. The earlier policy left after 3.6 s.
+  Its timers were only 2 to 6 ms late, which is below the distance. The measuring tick also has a period of 50 ms, so the two probably lock in phase. That was not verified.
+- **There is no backoff.** A node of the zone that paused for 2 s of every 10 got the leadership back after each pause, so each cost 1.3 s. The earlier policy had no backoff either, but was not run.
+
 The stall of 3.6 s after one handover on 48 groups has not recurred in the simulator, and remains unexplained. Each handover now logs its reason.
