@@ -1,6 +1,7 @@
 package countercheck
 
 import (
+	"errors"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -45,8 +46,10 @@ func (c *check) verifyRestore(restored restoredCluster) {
 		r.lastID.Store(c.lastID.Load())
 		r.startCluster(localcluster.Config{Directory: restored.directory})
 		r.readKeys(getHotKey(0), getHotKey(1), getHotKey(2), getHotKey(3), fullKey, schema.VersionKey)
-		testkit.RequireNoError(t, r.clients[0].ResumeRestore(r.ctx))
-		outcomes, err := r.clients[0].Lookup(r.ctx, slices.Collect(maps.Keys(c.operations))...)
+		ids := slices.Collect(maps.Keys(c.operations))
+		_, err := r.clients[0].ConfirmTransactions(r.ctx, ids...)
+		testkit.RequireNoError(t, errors.Join(err, r.clients[0].ResumeRestore(r.ctx)))
+		outcomes, err := r.clients[0].Lookup(r.ctx, ids...)
 		testkit.RequireNoError(t, err)
 		for _, outcome := range outcomes {
 			id, operation := outcome.ID, c.operations[outcome.ID]
