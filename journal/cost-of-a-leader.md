@@ -42,3 +42,14 @@ I had written a test helper that stepped down until a given region led. A step-d
 does not consult the cost, and its successor corrects the placement 5 s later.
 
 The stall of 3.6 s after one handover on 48 groups has not recurred in the simulator, and remains unexplained. Each handover now logs its reason.
+
+## On real processes
+
+One group had one node in the `leader_zone`, a round trip of 10 ms between all nodes, and a light load. Each schedule ran once, and no read or commit was wrong.
+
+| Schedule | Result |
+|---|---|
+| All nodes restart; the zone's node returns with an empty disk; its partition heals | It leads after 6.2 to 6.7 s. |
+| It reaches only the leader | That leader handed over to a node that was cut off from the zone, which counted its distance to the zone as zero. |
+| It runs for 10 of every 50 ms | It led for all 40 s, and the slowest commit with a read took 491 ms instead of about 130. The earlier policy left it after 3.6 s. Without the round trip it left after 9 s. |
+| It pauses for 2 of every 10 s | It led again before each pause, so each stopped the group for up to 1.3 s. |

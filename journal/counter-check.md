@@ -32,6 +32,8 @@ So one test pauses the owner's leader, commits a credit under a reused intent, s
 
 | Check | Result |
 |---|---|
-| Counter check, three runs with 57 faults in all, up to 48 clients and a round trip of 20 ms, and seven restored clusters | No violation |
+| Counter check, five runs with 87 faults in all, up to 48 clients and a round trip of 20 ms, and eleven restored clusters | No violation |
 | Bank check; link check with each of its faults once | No violation |
-| `freight bench` on four groups at 800/s with four faults | No result: the machine was overloaded, and the run ended because a kill took 2.9 s. |
+| Bank check, three disasters during a resize, with an archive in a directory | No violation. With a store that takes 150 ms, one of three restores was lossy, because a group that had just been added had no segment yet. |
+| `freight bench` on three groups at 300/s, with killed leaders, a paused leader, a partition and a paused group | 15,200 contracts, 1,717 reads and every balance agreed. |
+| The same with a killed group instead of the paused one, and on four groups at 800/s | No result. Both runs ended because killing five nodes took longer than the player's limit of 1 s. |
