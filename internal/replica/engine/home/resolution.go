@@ -230,7 +230,7 @@ func (s *State) ListUnresolvedRequests(first uint64) (page UnresolvedPage) {
 				tables.DecodeMessage(encoded, copied)
 				page.Requests = append(page.Requests, UnresolvedRequest{
 					strings.Clone(t.Id), s.GetIdempotencyKey(t, pending), s.GetAttemptID(t, pending), copied,
-					s.isInDoubt(pending), s.restoration.IsIDHeld(t.Id), s.restoration.IsUnconfirmed(t.Id),
+					s.isInDoubt(pending) || pending.Fetch.GetHold().GetDetail() == inDoubtDetail, s.restoration.IsIDHeld(t.Id), s.restoration.IsUnconfirmed(t.Id),
 				})
 				byteCount += len(t.Id) + len(encoded)
 			}

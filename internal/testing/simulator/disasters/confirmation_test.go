@@ -300,6 +300,9 @@ func TestExactRestoreHoldsAClaimedRequestOfAPendingCancellation(t *testing.T) {
 	o.requireOutcome("t", open)
 	o.requireRequestCounts(0, 1)
 	held := o.listHeld()[0]
+	if !held.IsInDoubt {
+		t.Errorf("the held request is %v, expected one in doubt", held)
+	}
 	o.resolveRequest(&reprisev1.Resolution{TransactionId: "t", Key: held.Key, Action: "reply", Reply: []byte("1")})
 	o.advanceTime(time.Minute)
 	o.requireOutcome("t", committed)
