@@ -95,6 +95,7 @@ func TestFollowUpEndsOnlyAfterTheArchiveHasTheAbort(t *testing.T) {
 	t.Parallel()
 	d := startPayoutDrill(t, 1, startSlowArchive(t))
 	d.requireCommand(true, "", "deploy", buildTestProgram(t, "stages", "").path)
+	d.waitForArchive() // The upload of the executables can outlast a cancellation's timeout.
 	for number := range 5 {
 		id := fmt.Sprint("occupant-", number)
 		d.startTransaction(id, "occupy", []string{id})

@@ -48,13 +48,13 @@ func TestAnnouncedGroupWithoutMachinesLeavesTheClusterHealthy(t *testing.T) {
 
 func TestClusterGrowsAfterAnAbandonedGrowth(t *testing.T) {
 	t.Parallel()
-	archiveDirectory := t.TempDir()
-	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + archiveDirectory})
+	archiveDirectory, witnessDirectory := t.TempDir(), t.TempDir()
+	d := startPayoutDrill(t, 1, topology.Archive{URL: "file://" + archiveDirectory + "#witness=file://" + witnessDirectory})
 	d.requireNoError(d.cluster.StartGroups(d.ctx, 2))
 	d.requireNoError(resize.AnnounceGroups(d.ctx, d.client, d.cluster.GetTopology().Groups, 1, io.Discard))
 	timeline := "cluster-" + d.cluster.GetTopology().ClusterID
 	d.waitUntil("group 1 has archived a segment", func() bool {
-		receipts, _ := filepath.Glob(filepath.Join(archiveDirectory, timeline, "receipts", "group-1", "log", "*", "*"))
+		receipts, _ := filepath.Glob(filepath.Join(witnessDirectory, timeline, "receipts", "group-1", "log", "*", "*"))
 		return len(receipts) > 1
 	})
 	d.payJob("first")
@@ -75,7 +75,7 @@ func TestClusterGrowsAfterAnAbandonedGrowth(t *testing.T) {
 	directories := []string{timeline + "/group-1", timeline + "/receipts/group-1"}
 	initializeNode(false, fmt.Sprintf("delete %q", directories), added[0])
 	for _, directory := range directories {
-		d.requireNoError(os.RemoveAll(filepath.Join(archiveDirectory, directory)))
+		d.requireNoError(errors.Join(os.RemoveAll(filepath.Join(archiveDirectory, directory)), os.RemoveAll(filepath.Join(witnessDirectory, directory))))
 	}
 	for _, id := range added {
 		initializeNode(true, "", id)
