@@ -44,12 +44,21 @@ Distances are now compared only if both have that term or both lack it, and the 
 I had written a test helper that stepped down until a given region led. A step-down chooses the longest log, so the distant region never did. That choice is unchanged: a leader that stops or fails
 does not consult the cost, and its successor corrects the placement 5 s later.
 
+On 12 real groups in those regions, each build ran once on the same machines. The second also has the intents and the reads in one pass, so the latencies do not show the placement by itself.
+
+| Build | Proof to commit, p50/p99 in ms | Read, p50 | Transfers of leadership |
+|---|---|---|---|
+| Format 6 | 135/239 | 124 | 13 |
+| f355ae61 | 110/212 | 63 | 9, of which 6 went to the zone at the start |
+
+With f355ae61, the loss of the leaders' region for 10 s raised the p99 to 1.2 s for 2 s, and then left it at about 340 ms. During the return it was at most 291 ms, with 12 transfers.
+
 ## What remains
 
 An independent test on real processes, with round trips of 10 ms and one node in the zone, found two weaknesses. Each is one run.
 
 - **A throttled leader can stay in the zone.** One that ran for 10 of every 50 ms led for all 40 s, and a commit with a read took up to 491 instead of 130 ms. The earlier policy left after 3.6 s.
-  Its timers were only 2 to 6 ms late, which is below the distance. The measuring tick also has a period of 50 ms, so the two probably lock in phase. That was not verified.
+  Its timers were only 2 to 6 ms late, which is below the distance. The measuring tick also has a period of 50 ms, so the two probably lock in phase. `TestKnownIssueThrottledLeaderStaysInItsZone` shows the effect.
 - **There is no backoff.** A node of the zone that paused for 2 s of every 10 got the leadership back after each pause, so each cost 1.3 s. The earlier policy had no backoff either, but was not run.
 
 The stall of 3.6 s after one handover on 48 groups has not recurred in the simulator, and remains unexplained. Each handover now logs its reason.

@@ -2,6 +2,7 @@ package schedules
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -243,4 +245,25 @@ func TestEachHandoverLogsItsReason(t *testing.T) {
 			t.Errorf("%s: %v", reason, result.Violation)
 		}
 	}
+}
+
+// Each tick that measures the timers is due when the leader runs again, so none of them is late.
+func TestKnownIssueThrottledLeaderStaysInItsZone(t *testing.T) {
+	const runDuration, pauseDuration, periodCount = 10 * time.Millisecond, 40 * time.Millisecond, 400
+	runSchedule(t, "", simulator.Options{PreferredSlots: []int{0}}, func(s *scenario) {
+		s.setRoundTrips(10 * time.Millisecond)
+		throttled := s.placeInRegions(func(leader *simulator.Node) bool { return leader.ID.Slot == 0 })
+		term := throttled.GetStatus().Term
+		for range periodCount {
+			throttled.Pause()
+			s.World.RunFor(pauseDuration)
+			throttled.Resume()
+			s.World.RunFor(runDuration)
+		}
+		var violation error
+		if s.WaitForLeader(0).GetStatus().Term == term {
+			violation = fmt.Errorf("node %v still leads after %v in which it has run a fifth of the time", throttled.ID, periodCount*(runDuration+pauseDuration))
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
 }
