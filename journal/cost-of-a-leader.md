@@ -58,7 +58,7 @@ With f355ae61, the loss of the leaders' region for 10 s raised the p99 to 1.2 s 
 An independent test on real processes, with round trips of 10 ms and one node in the zone, found two weaknesses. Each is one run.
 
 - **A throttled leader can stay in the zone.** One that ran for 10 of every 50 ms led for all 40 s, and a commit with a read took up to 491 instead of 130 ms. The earlier policy left after 3.6 s.
-  Its timers were only 2 to 6 ms late, which is below the distance. The measuring tick also has a period of 50 ms, so the two probably lock in phase. `TestKnownIssueThrottledLeaderStaysInItsZone` shows the effect.
+  Its timers were only 2 to 6 ms late, which is below the distance. The measuring tick also has a period of 50 ms, so the two lock in phase. `TestKnownIssueThrottledLeaderStaysInItsZone` shows that. With a period of 40 ms its leader hands over, so a varying tick should fix it.
 - **There is no backoff.** A node of the zone that paused for 2 s of every 10 got the leadership back after each pause, so each cost 1.3 s. The earlier policy had no backoff either, but was not run.
 
 The stall of 3.6 s after one handover on 48 groups has not recurred in the simulator, and remains unexplained. Each handover now logs its reason.
