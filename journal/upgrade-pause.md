@@ -40,4 +40,15 @@ The previous leader has voted for itself, so it needs no message to campaign fir
 
 ## Measurements
 
-With 62,500 suspended transactions and 625 contracts/s in one group, whose five nodes and clients shared five cores, no call failed. In three runs the longest took 2.2, 2.4 and 3.1 s.
+`go test ./tests/compatibility -run TestMeasureUpgradePause -v -pause-transactions COUNT` upgrades one group of the fifth release under 625 contracts/s.
+Its five nodes and the clients shared five cores of a machine that ran other tests. The JSON clients never retry. Several groups were not measured.
+
+| Suspended transactions | Longest call in Go | Longest call in JSON | Failed calls |
+|---|---|---|---|
+| 62,500, before the last changes to the bridge's exit | 2.2, 3.1 and 2.4 s | 1.6, 2.1 and 1.7 s | None |
+| 62,500 | 2.3, 1.5 and 1.7 s | 2.0, 1.2 and 1.3 s | None |
+| 1,000,000 | 15.2 s | 15.4 s | In JSON, in both of two runs |
+
+One run of six missed the goal of 3 s. With a million transactions the conversion took 11.7 and 12.7 s; only the second run timed its calls.
+The starts of the whole pause then arrive at once, and the leader's admission control refuses some as overloaded. One such call got `unknown`,
+because an earlier attempt might have applied. Converting most rows before the pause would shorten it, and is not built.

@@ -83,9 +83,10 @@ func TestMeasureUpgradePause(t *testing.T) {
 	t.Logf("%s", output)
 	time.Sleep(3 * time.Second)
 	isStopping.Store(true)
-	c.requireNoError(errors.Join(err, calls.Wait()))
+	err = errors.Join(err, calls.Wait())
 	t.Logf("with %d suspended transactions per group, the longest call took %v in Go and %v in JSON",
 		*pauseTransactionCount, goCalls.takeLongestDuration(), jsonCalls.takeLongestDuration())
+	c.requireNoError(err)
 }
 
 type callTimer struct {
