@@ -152,6 +152,7 @@ func TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore(t *testing.T) {
 	h.cluster.Stop()
 
 	h.harness, _ = startRestoredCluster(t, backupDirectory, config)
+	h.requireCommand(true, "for which 2 transactions were waiting", "restore", "confirm", "old", "new")
 	h.releaseEndpoint("bank")
 	triggerPayments("later", "b", "a")
 	finishTransactions()
