@@ -46,7 +46,8 @@
 //   - 4.bad-signatures-rejected: No program gets past a forged, replayed, altered or unsigned reply.
 //   - 5.no-acknowledgment, 5.no-read: No write or read that is sent during an outage succeeds before its end, except as
 //     the duplicate of an earlier write, or a conflict with one.
-//   - 5.no-progress: A transaction that becomes runnable during an outage neither resumes in nor commits to that group.
+//   - 5.no-progress: A transaction that becomes runnable during an outage neither resumes in nor commits to that group, except
+//     to counters that its home was changing when the outage began.
 //   - 5.minority-refuses: A node that is cut off from the majority serves nothing by itself.
 //   - 5.deadline-in-outage: A deadline that passes during an outage aborts its transaction.
 //   - 5.other-groups-commit, 5.other-groups-read: The other group commits and serves reads during the second half of an

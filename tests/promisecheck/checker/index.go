@@ -309,16 +309,6 @@ func (x *index) isHomeGroup(id string, group int) bool {
 	return known && home == group
 }
 
-// involvesGroup reports whether group owns a key that the committed transaction t changed.
-func (x *index) involvesGroup(t *transaction, group int) bool {
-	for key, delta := range t.getEffects() {
-		if owner, known := x.owners[key]; known && owner == group && delta != 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // getOutages returns the faults that removed a group's majority.
 func (x *index) getOutages() []*record.Fault {
 	return slices.DeleteFunc(slices.Clone(x.Faults), func(fault *record.Fault) bool { return !fault.RemovesMajority() })

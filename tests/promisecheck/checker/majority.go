@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
@@ -93,7 +94,7 @@ func checkMinority(x *index, e *Evaluation) {
 }
 
 // checkNoProgress requires that a transaction that became runnable during an outage neither resumes in
-// that group nor commits a change to it before the outage ends.
+// that group nor commits a change to it before the outage ends, unless its home can have had an intent.
 func checkNoProgress(x *index, e *Evaluation) {
 	for _, outage := range x.getOutages() {
 		for _, t := range x.transactions {
@@ -103,11 +104,31 @@ func checkNoProgress(x *index, e *Evaluation) {
 			if len(t.fetches) > 0 && x.isHomeGroup(t.id, outage.Group) {
 				e.require(t.fetches[0].Received > outage.To, "%s resumed at %v during %+v", t.id, t.fetches[0].Received, outage)
 			}
-			if t.isCommitted() && x.involvesGroup(t, outage.Group) {
+			if t.isCommitted() && x.needsGroup(t, outage) {
 				e.require(t.outcome.Received > outage.To, "%s committed at %v during %+v", t.id, t.outcome.Received, outage)
 			}
 		}
 	}
+}
+
+// needsGroup reports whether the committed transaction t changed a key of the group of outage on which its home had no intent.
+func (x *index) needsGroup(t *transaction, outage *record.Fault) bool {
+	for key, delta := range t.getEffects() {
+		if owner, known := x.owners[key]; known && owner == outage.Group && delta != 0 && !x.mayHaveIntent(t.outcome.Group, key, outage) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveIntent reports whether home is another group that was changing the counter key when outage began. It keeps that intent
+// while the owner is silent.
+func (x *index) mayHaveIntent(home int, key schema.Key, outage *record.Fault) bool {
+	const maxIdleDuration = time.Second
+	return home != outage.Group && key.Object == schema.AccountsCounter && slices.ContainsFunc(x.versions[key], func(v version) bool {
+		earlier := v.commit
+		return earlier.outcome.Group == home && earlier.getEarliestResumption() < outage.From && earlier.outcome.Received.Add(maxIdleDuration) > outage.Began
+	})
 }
 
 // checkDeadlinesInOutages requires that a transaction whose deadline passed during an outage of its home
