@@ -176,11 +176,12 @@ type successor struct {
 	gain handoverGain
 }
 
-// listCandidates returns the peers that could serve at once, by descending gain. Behind a leader without a lease all of them lag.
+// listCandidates returns the peers that reach a majority and could serve at once, by descending gain.
+// Behind a leader without a lease all of them lag.
 func (h *handoverPolicy) listCandidates(own leaderCost) (peers []successor) {
 	for slot := range platform.GroupSize {
 		status := h.statuses.getStatus(slot)
-		if status == nil || !status.Voter || !status.HistoryComplete {
+		if status == nil || !status.Voter || !status.HistoryComplete || status.MajorityRoundTrip == 0 {
 			continue
 		}
 		cost := newLeaderCost(status)
