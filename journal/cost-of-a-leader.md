@@ -64,3 +64,6 @@ One group had one node in the `leader_zone`, a round trip of 10 ms between all n
 | It reaches only the leader | That leader handed over to a node that was cut off from the zone, which counted its distance to the zone as zero. |
 | It runs for 10 of every 50 ms | It led for all 40 s, and the slowest commit with a read took 491 ms instead of about 130. The earlier policy left it after 3.6 s. Without the round trip it left after 9 s. |
 | It pauses for 2 of every 10 s | It led again before each pause, so each stopped the group for up to 1.3 s. |
+
+The fix for the second row made leadership circle in that schedule, with 1 s without a leader in every 12. The leader offered it to the zone's node, which reached no majority, and its successor handed back to the only node with a link to the zone.
+A peer without a round trip to a majority is now no candidate, and the leader stayed for the whole partition.

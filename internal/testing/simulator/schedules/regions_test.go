@@ -244,3 +244,18 @@ func TestEachHandoverLogsItsReason(t *testing.T) {
 		}
 	}
 }
+
+func TestZoneThatReachesOnlyTheLeaderDoesNotTakeOver(t *testing.T) {
+	runSchedule(t, "", simulator.Options{PreferredSlots: []int{0}}, func(s *scenario) {
+		leader, zone := s.moveLeaderTo(farRegion, 0), s.GetGroup(0)[0]
+		setStealPercent(95, zone)
+		s.World.Partition(listIDs(zone), listIDs(s.GetGroup(0)[1:4]...))
+		s.World.RunFor(3 * time.Second)
+		setStealPercent(0, zone)
+		// A former leader reports its steal time for another minute.
+		for range 900 {
+			s.World.RunFor(100 * time.Millisecond)
+			s.require(s.FindLeader(0) == leader, "node %v has given up the leadership", leader.ID)
+		}
+	})
+}
