@@ -24,6 +24,10 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [A second check of intents and one-pass reads, at their limits](limits-of-intents.md)
 - [The leader's own hash in its entry: refuted](leader-hash.md)
 - [Where the time goes with intents](time-with-intents.md)
+- [An abort is shown only once its home's log is archived](abort-waits-for-its-own-log.md)
+- [After a lossy restore, a transaction waits for its confirmation](confirmations-after-a-lossy-restore.md)
+- [An independent check of aborts, confirmations and the upgrade](check-of-restores-and-upgrades.md)
+- [Fragments in statfs, and missing names on NFS](file-system-semantics.md)
 
 ### Format 6
 
@@ -713,10 +717,3 @@ These entries say who found a bug, how it showed, its cause, its fix and its tes
 - [A reply can quote the token of an earlier leader](token-of-an-earlier-leader.md)
 - [Two reports of growing memory](memory-under-load.md)
 - [A write after `Close` crashed the Go client's process](write-after-close-panicked.md)
-
-## Format 7
-
-- [An abort is shown only once its home's log is archived](abort-waits-for-its-own-log.md)
-- [After a lossy restore, a transaction waits for its confirmation](confirmations-after-a-lossy-restore.md)
-- [An independent check of aborts, confirmations and the upgrade](check-of-restores-and-upgrades.md)
-- [Fragments in statfs, and missing names on NFS](file-system-semantics.md)
