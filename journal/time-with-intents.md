@@ -65,7 +65,7 @@ An entry's mean of 6.1 ms is 1.4 of batching, 0.2 to append, 1.1 for the leader'
 - **17 ms lie outside the leader.** The one player's machine sends 94,000 segments/s, and its tunnel takes several cores. With eight players, that difference was 11 ms at 100,000/s.
 - **Leadership moved 16-19 times per minute**, always to a faster processor.
 - **A read took 2.0 further passes in its owners, and its coordinator repeated 60% of the reads.** The simulator has 0.16 and 6%, and 12 real groups had 0.6 and 15%. A read of the top carrier asks 47 homes,
-  and one late query is enough: that home has then decided above the read's timestamp. That cause is inferred from the counters, and not proven. No answer was truncated.
+  and one late query is enough: that home has then decided above the read's timestamp. The simulator repeats 5-8 passes per ten reads with equal clocks and a delay of 20 ms, but that cause is not proven for these machines. No answer was truncated.
 
 ## Raising the load
 
@@ -98,6 +98,19 @@ and the other groups waited for them. This continued after the offered load had 
 | | f355ae61, with [the new placement](cost-of-a-leader.md) | 110; 212 | 63 | 100% |
 
 In three regions, 110 and 200 ms are required, and the limit is 67. When the leaders' region returned after 10 s, the highest p99 of a second was 291 ms, against the required 500.
+
+## One machine
+
+32 cores, three alternating runs of each build. The options are in the manual's page on performance.
+
+| Case | Build | p50, ms | p99, ms | CPU per contract, µs | Steal time, s |
+|---|---|---|---|---|---|
+| Two groups, 30,000/s, 3 million suspended | bb8b64f4 | 47, 41, 39 | 453, 81, 69 | 610, 588, 574 | 1.2, 0.9, 0.3 |
+| | d49d31be | 45, 39, 38 | 163, 98, 75 | 596, 594, 593 | 2.1, 0.6, 0.7 |
+| Three groups, 300/s, a round trip of 10 ms | bb8b64f4 | 111, 110, 110 | 168, 168, 168 | | |
+| | d49d31be | 79, 77, 77 | 137, 134, 135 | | |
+
+Without a round trip, intents gain nothing that exceeds the noise. With 10 ms they save three round trips, which meets the required 95 ms and misses the goal of 70.
 
 ## What stands in the way, in order
 
