@@ -28,6 +28,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 - [After a lossy restore, a transaction waits for its confirmation](confirmations-after-a-lossy-restore.md)
 - [An independent check of aborts, confirmations and the upgrade](check-of-restores-and-upgrades.md)
 - [Fragments in statfs, and missing names on NFS](file-system-semantics.md)
+- [A replaced bridge served a revoked token](replaced-bridge-served-a-revoked-token.md)
 
 ### Format 6
 

@@ -61,6 +61,8 @@ type Config struct {
 	PassListener func(*net.TCPListener) error
 	// InheritedListener, unless nil, is the client port of the bridge. Run closes it.
 	InheritedListener *net.TCPListener
+	// takeoverTime is when Run has received InheritedListener.
+	takeoverTime time.Time
 }
 
 // node outlives its replica instances: a replica is replaced when its disk fails or it is rebuilt.
@@ -101,6 +103,9 @@ type node struct {
 
 // Run serves until ctx ends, or the data directory turns out to be unusable for this node.
 func Run(ctx context.Context, config Config) error {
+	if config.InheritedListener != nil {
+		config.takeoverTime = time.Now()
+	}
 	for {
 		if err := runAtSelectedAddresses(ctx, config, getHeapRange()); !errors.Is(err, errAddressesOutdated) {
 			return err
@@ -208,7 +213,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config, heap heapRange) 
 		Interceptors: []connect.Interceptor{n.metrics.NewInterceptor(), connect.UnaryInterceptorFunc(n.requireEpoch)},
 		AddRoutes:    n.addRoutes, Credentials: n.credentials, RegistryStore: n.registryStore,
 		OwnsSlot: n.ownsSlot.Load, WaitForArchive: revocations.waitForArchive,
-		AwaitUpgrade: n.upgrade.pause.awaitResumption, IsUpgrading: n.isUpgrading,
+		AwaitUpgrade: n.upgrade.pause.awaitResumption, IsUpgrading: n.isUpgrading, TakeoverTime: config.takeoverTime,
 	})
 	n.server = api
 	addressesChanged := n.applyAddresses(api)

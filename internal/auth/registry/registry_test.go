@@ -23,6 +23,8 @@ type testCluster struct {
 	*testing.T
 	directory  string
 	groupCount int
+	// takeoverTime is Config.TakeoverTime of the nodes that start next.
+	takeoverTime time.Time
 	// running maps a platform.NodeID to its *testNode.
 	running sync.Map
 }
@@ -62,7 +64,7 @@ func (c *testCluster) startNodes(group int, slots ...int) {
 		testkit.RequireNoError(c, err)
 		self := platform.NodeID{Group: group, Slot: slot}
 		ctx, cancel := context.WithCancel(c.Context())
-		node := &testNode{stop: cancel, Registry: New(Config{Store: store, Self: self, GetTopology: newTopologyGetter(c.groupCount), GetPeer: func(id platform.NodeID) Peer {
+		node := &testNode{stop: cancel, Registry: New(Config{Store: store, Self: self, TakeoverTime: c.takeoverTime, GetTopology: newTopologyGetter(c.groupCount), GetPeer: func(id platform.NodeID) Peer {
 			if peer, isRunning := c.running.Load(id); isRunning {
 				return peer.(*testNode)
 			}
@@ -142,6 +144,23 @@ func TestWriteOutlastsTheLeaseOfAnUnreachableNode(t *testing.T) {
 			c.Fatalf("current before and after the write: %v and %v, expected true and false", wasCurrent, unreachable.IsCurrent())
 		}
 	})
+}
+
+func TestWriteOutlastsTheLeaseOfAReplacedBridge(t *testing.T) {
+	for _, replacedSlots := range [][]int{{4}, {0}, {0, 1, 2, 3, 4}} {
+		runTestCluster(t, 1, func(c *testCluster) {
+			bridge := c.getNode(0, replacedSlots[0])
+			c.stopNodes(0, replacedSlots...)
+			c.takeoverTime = time.Now()
+			c.startNodes(0, replacedSlots...)
+			wasCurrent := bridge.IsCurrent()
+			testkit.RequireNoError(c, c.putEntry(&reprisev1.RegistryEntry{Name: "a", Value: "new"}))
+			if !wasCurrent || bridge.IsCurrent() {
+				c.Fatalf("slots %v: the bridge is current before and after the write: %v and %v, expected true and false", replacedSlots, wasCurrent, bridge.IsCurrent())
+			}
+			c.requireValue(0, replacedSlots[0], "new")
+		})
+	}
 }
 
 func TestGroupWithoutMajorityRefusesWritesAndReadsFromAnotherGroup(t *testing.T) {

@@ -25,6 +25,9 @@ const (
 	maxConcurrentExchanges = 256
 )
 
+// takeoverSpread exceeds the usual difference between the nodes' values of Config.TakeoverTime.
+const takeoverSpread = 2 * time.Second
+
 // The methods of this file implement RegistryService. Their errors are Connect errors.
 
 // ExchangeEntries answers another node.
@@ -38,6 +41,9 @@ func (r *Registry) ExchangeEntries(ctx context.Context, request *reprisev1.Excha
 	err := r.Merge(request.Entries)
 	if err != nil && len(request.Entries) > 0 {
 		r.Store.config.Logger.Error("storing the registry failed", "error", err)
+	}
+	if len(request.Entries) > 0 && time.Now().Before(r.getPredecessorLeaseEnd()) {
+		return nil, rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "the bridge of node %v may still serve without the entries", r.config.Self))
 	}
 	// The flag is read first, so that it is true of the entries that are returned.
 	response := &reprisev1.ExchangeEntriesResponse{Intact: r.isIntact.Load(), Stored: err == nil, TimeMicros: time.Now().UnixMicro()}
@@ -83,6 +89,8 @@ func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntries
 	// The entries may revoke the caller's own token, which ends ctx. Each wait below has its own limit.
 	ctx = context.WithoutCancel(ctx)
 	_ = r.Merge(entries) // The node's exchange with itself reports a failure.
+	// The other nodes have replaced their bridges at about the same time, and would all refuse the entries.
+	time.Sleep(time.Until(r.getPredecessorLeaseEnd().Add(takeoverSpread)))
 	groups := r.config.GetTopology().Groups
 	answers := make([][platform.GroupSize]*reprisev1.ExchangeEntriesResponse, len(groups))
 	var exchanges errgroup.Group

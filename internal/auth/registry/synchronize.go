@@ -46,6 +46,9 @@ type Config struct {
 	GetPeer func(platform.NodeID) Peer
 	// GetOwnEntry, unless nil, returns an entry that this node adds once it is synchronized, or nil.
 	GetOwnEntry func() *reprisev1.RegistryEntry
+	// TakeoverTime, unless zero, is when this process took over the node's address from a bridge. That process keeps serving its
+	// connections, but gets no further entries, so no write counts as stored here until its lease has ended.
+	TakeoverTime time.Time
 	// WaitForArchive, unless nil, is the last step of PutEntries.
 	WaitForArchive func(context.Context, []*reprisev1.RegistryEntry) *reprisev1.Error
 }
@@ -83,6 +86,11 @@ func (r *Registry) GetRemainingLease() time.Duration {
 	now, startTime := time.Now(), r.lease.Load().startTime
 	// Only the wall clock advances while the machine is suspended.
 	return LeaseDuration - min(max(now.Sub(startTime), now.Round(0).Sub(startTime)), LeaseDuration)
+}
+
+// getPredecessorLeaseEnd returns a past time without Config.TakeoverTime.
+func (r *Registry) getPredecessorLeaseEnd() time.Time {
+	return r.config.TakeoverTime.Add(LeaseDuration + leaseMargin)
 }
 
 // WaitUntilCurrent returns UNAVAILABLE if IsCurrent does not hold within a short time.

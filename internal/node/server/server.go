@@ -37,6 +37,8 @@ type Config struct {
 	Credentials *credentials.Node
 	// RegistryStore, unless nil, makes the server take part in the cluster registry. See Server.GetRegistry.
 	RegistryStore *registry.Store
+	// TakeoverTime is that of registry.Config.
+	TakeoverTime time.Time
 	// OwnsSlot, unless nil, must return true before the server retires the earlier certificates of Self.
 	OwnsSlot func() bool
 	// WaitForArchive is that of registry.Config.
@@ -130,7 +132,7 @@ func New(config Config) *Server {
 	if config.RegistryStore != nil {
 		registryConfig := registry.Config{
 			Store: config.RegistryStore, WaitForArchive: config.WaitForArchive, Self: config.Self, GetTopology: table.Router.GetTopology,
-			GetShardMap: table.Router.GetShardMap, ConfirmShardMap: server.confirmShardMap,
+			GetShardMap: table.Router.GetShardMap, ConfirmShardMap: server.confirmShardMap, TakeoverTime: config.TakeoverTime,
 			GetPeer: func(id platform.NodeID) registry.Peer {
 				return routing.GetNodeClient(table.Router, id, reprisev1connect.NewRegistryServiceClient)
 			},
